@@ -182,11 +182,11 @@ class Race:
 class Notary:
     """Signs what a race's players would, without running the race."""
 
-    def __init__(self, race, present, signers=None):
+    def __init__(self, race, present, signers=None, teams=()):
         self.race, self.log, self.entries = race, Log(race.roster), []
         self.signers = signers or list(present)[: self.log.quorum()]
         lives = [race.roster["first_lives"][seat] if seat in present else None for seat in range(8)]
-        self.rule({"start": {"lives": lives, "setup": ZERO}})
+        self.rule({"start": {"lives": lives, "setup": ZERO, "teams": list(teams)}})
 
     def sign(self, kind, seat, body):
         return self.race.keys[seat].sign(self.log.binding.signed_bytes(kind, seat, body))
@@ -199,9 +199,9 @@ class Notary:
         self.log.append(self.entries[-1])
         return self
 
-    def end(self, outcome, standings=None, teams=(), tied=0, round=0):
-        details = {"tied": tied, "teams": list(teams), "payload": []}
-        return self.rule({"end": [outcome, {"charged": [0] * 8, "standings": standings, "details": details, "last": None}]}, round)
+    def end(self, outcome, standings=None, tied=0, round=0):
+        tally = {"charged": [0] * 8, "standings": standings, "tied": tied, "payload": [], "last": None}
+        return self.rule({"end": [outcome, tally]}, round)
 
     def result(self, proof=None):
         statement = self.log.statement()
@@ -232,10 +232,10 @@ class Notary:
     def certificate(self, frame, ranking):
         body = dict(frame=frame, state=ZERO, inputs="00" * 16, outline=dict(bytes=0, state_bytes=0, top=ZERO))
         body |= dict(standings=(list(ranking) + [None] * 8)[:8], charged=[0] * 8)
-        vote = {"checkpoint": body, "height": len(self.entries)}
+        vote = {"checkpoint": body, "height": len(self.entries), "fair": True}
         return {
             "body": body,
-            "signatures": [[it, [vote["height"], self.sign("checkpoint", it, vote)]] for it in self.signers],
+            "signatures": [[it, [vote["height"], True, self.sign("checkpoint", it, vote)]] for it in self.signers],
         }
 
     def record(self, seat, in_touch, certificate=None, proof=None):

@@ -40,6 +40,7 @@ pub struct Scoreboard {
     /// By seat, the frame in which it crossed the line. It keeps its place if it drops out later.
     pub finished_at: [Option<Frame>; MAX_SEATS],
     /// Draws, teams and a payload for the result. They are read once the race is over.
+    /// Set the teams in [`RollbackStartup`], and never change them.
     pub details: Details,
     /// Ends the race, with the standings as its result.
     pub over: bool,

@@ -11,7 +11,7 @@ use bevy_ecs::prelude::*;
 use serde::{Deserialize, Serialize};
 use skidline_bevy::*;
 use skidline_net::{Arrival, DataFolder, Player, Threads, Transport, fresh_key, fresh_life, now};
-use skidline_sync::{Config, Details, Ending, Roster, Seat, SecretKey, Setup, Time, Wake};
+use skidline_sync::{Config, Ending, Roster, Seat, SecretKey, Setup, Time, Wake};
 use tempfile::TempDir;
 
 thread_local! {
@@ -73,8 +73,12 @@ fn burn(
         lit.write(Lit(frame.0.0, seat));
     }
     (scoreboard.standings, scoreboard.over) = (players.0.iter().collect(), frame.0.0 == 150);
-    let tied = players.0.iter().skip(1).collect();
-    scoreboard.details = Details { tied, teams: vec![4, 5], payload: vec![frame.0.0 as u8] };
+    scoreboard.details.tied = players.0.iter().skip(1).collect();
+    scoreboard.details.payload = vec![frame.0.0 as u8];
+}
+
+fn pick_teams(mut scoreboard: ResMut<Scoreboard>) {
+    scoreboard.details.teams = vec![4, 5];
 }
 
 fn press(session: Res<Session<bool>>, mut input: ResMut<LocalInput<bool>>) {
@@ -109,7 +113,7 @@ fn duel(folder: &TempDir) -> [App; 2] {
         app.add_plugins(SkidlinePlugin::<bool>::default()).init_resource::<Heard>();
         app.rollback_component::<Spark>().rollback_message::<Lit>();
         app.add_systems(RollbackSchedule, burn).add_systems(ReadInputs, press);
-        app.add_systems(bevy_app::Update, watch);
+        app.add_systems(RollbackStartup, pick_teams).add_systems(bevy_app::Update, watch);
         let game = RollbackGame::<bool>::new(app.world_mut(), 2).with_build("sparks 1");
         let config = Config { input_delay: 1, max_rollback: 8, ..Config::default() };
         let setup =

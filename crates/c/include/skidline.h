@@ -189,7 +189,7 @@ typedef struct {
   // Which bits of an input are buttons. Every press of one counts for at least a frame, however
   // short it was. The other bits, such as a stick's, count as they were last read.
   uint64_t buttons;
-  // Optional: adds to the result, once there is a ranking. By seat, it may set `tied` for each that
+  // Optional: adds to the result. It is asked of the starting state, for the teams, and then once there is a ranking. By seat, it may set `tied` for each that
   // drew with the one ranked just before it, and `teams` for all or none. It may write up to
   // SKIDLINE_MAX_PAYLOAD bytes of the game's own, and returns how many. Every peer must give the same.
   size_t (*details)(void *user, const void *state, bool *tied, uint8_t *teams, uint8_t *payload);

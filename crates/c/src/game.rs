@@ -82,7 +82,7 @@ pub struct Game {
     /// Which bits of an input are buttons. Every press of one counts for at least a frame, however
     /// short it was. The other bits, such as a stick's, count as they were last read.
     pub buttons: u64,
-    /// Optional: adds to the result, once there is a ranking. By seat, it may set `tied` for each that
+    /// Optional: adds to the result. It is asked of the starting state, for the teams, and then once there is a ranking. By seat, it may set `tied` for each that
     /// drew with the one ranked just before it, and `teams` for all or none. It may write up to
     /// SKIDLINE_MAX_PAYLOAD bytes of the game's own, and returns how many. Every peer must give the same.
     pub details: Option<

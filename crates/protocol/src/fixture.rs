@@ -46,7 +46,7 @@ pub fn held_but(frame: i32, behind: &str, theirs: i32) -> PerSeat<Frame> {
 
 pub fn start(present: &str, setup: Hash) -> Ruling {
     let lives = PerSeat::from_fn(|seat| seats(present).contains(seat).then(|| life(seat)));
-    Ruling::Start { lives, setup }
+    Ruling::Start { lives, setup, teams: Vec::new() }
 }
 
 /// Suspends `lost` after this frame.
@@ -172,13 +172,12 @@ impl Field {
     }
 
     pub fn checkpoint_vote(&self, by: usize, checkpoint: Checkpoint) -> Signed<CheckpointVote> {
-        self.sign(by, CheckpointVote { checkpoint, height: self.log.height() })
+        self.sign(by, CheckpointVote { checkpoint, height: self.log.height(), fair: true })
     }
 
     pub fn certificate(&self, signers: &str, body: Checkpoint) -> CheckpointCertificate {
         let votes = seats(signers).iter().map(|seat| self.checkpoint_vote(seat.index(), body));
-        let signatures = votes.map(|vote| (vote.seat, (vote.body.height, vote.signature)));
-        Certificate { body, signatures: signatures.collect() }
+        CheckpointCertificate::of(body, votes)
     }
 }
 

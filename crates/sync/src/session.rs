@@ -18,8 +18,11 @@ impl<G: Game> Session<G> {
     pub fn new(mut game: G, setup: Setup, now: Time) -> Result<Self, SetupError> {
         setup.roster.check_build(&game.build())?;
         let (state, config) = (game.start(), setup.config.clone());
-        let node = Node::new(setup, game.rules(), game.buttons(), saved(&game, &state), now)?;
-        let simulation = Simulation::new(game, state, node.roster().seats(), config);
+        let details = game.details(&state);
+        details.check_teams(setup.roster.seats().len()).map_err(SetupError::Teams)?;
+        let seats = (game.buttons(), details.teams.clone());
+        let node = Node::new(setup, game.rules(), seats, saved(&game, &state), now)?;
+        let simulation = Simulation::new(game, state, node.roster().seats(), details.teams, config);
         Ok(Session { node, simulation })
     }
 

@@ -2,6 +2,8 @@
 
 import json
 
+from blake3 import blake3
+
 from . import codec
 from .log import QUORUM, Log, need
 from .signing import ed25519
@@ -18,10 +20,10 @@ def is_valid(certificate, log):
 
     return (
         len(votes) == len(certificate["signatures"])
-        and any(has_quorum(min(knew, len(log.rulings))) for knew, _ in votes.values() if knew >= max(struck, default=0))
+        and any(has_quorum(min(knew, len(log.rulings))) for knew, *_ in votes.values() if knew >= max(struck, default=0))
         and all(
-            log.binding.good("checkpoint", seat, {"checkpoint": checkpoint, "height": knew}, signature)
-            for seat, (knew, signature) in votes.items()
+            log.binding.good("checkpoint", seat, {"checkpoint": checkpoint, "height": knew, "fair": fair}, signature)
+            for seat, (knew, fair, signature) in votes.items()
         )
     )
 
@@ -42,7 +44,8 @@ def verify(record, roster):
         body = certificate["body"]
         ranking = [seat for seat in body["standings"] if seat is not None]
         need(sorted(ranking) in ([], list(log.seats)), "its standings are not of all seats")
-        standings = {"frame": body["frame"], "hash": body["state"], "ranking": ranking}
+        if is_valid({**certificate, "signatures": [it for it in certificate["signatures"] if it[1][1]]}, log):
+            standings = {"frame": body["frame"], "hash": body["state"], "ranking": ranking}
     if proof:
         cheater = proof["inputs"][0]["run"]["seat"]
         need(log.binding.convicts(proof, cheater), "no proof of cheating")
@@ -65,6 +68,7 @@ def verify(record, roster):
         "cheater": cheater,
         **({"racers": racers} if racers else {}),
         "account": account,
+        **({"claims": blake3(codec.vec(codec.CLAIM).write(record["claims"])).hexdigest()} if racers else {}),
     }
     need(text == json.dumps(said, separators=(",", ":"), ensure_ascii=False), "its text does not follow")
     return said

@@ -119,6 +119,7 @@ U8 = Type(lambda n: bytes([n]), lambda data, at: (data[at], at + 1))
 U16, U32, U64 = varint(16), varint(32), varint(64)
 FRAME = mapped(U32, lambda n: (n << 1) ^ (n >> 31), lambda z: (z >> 1) ^ -(z & 1))
 SEAT = mapped(U8, int, range(8).index)
+BOOL = mapped(U8, int, [False, True].__getitem__)
 TEXT = mapped(vec(U8), str.encode, lambda v: bytes(v).decode())
 HASH, SIGNATURE, LIFE, LINK = raw(32), raw(64), raw(8), raw(12)
 
@@ -151,7 +152,7 @@ DECISION = struct(
     why=enum(no_show=None, late=None, returned=None, timed_out=None, divergent=None, left=None),
 )
 FINISH = struct(frame=FRAME, hash=HASH, ranking=vec(SEAT))
-DETAILS = struct(tied=U8, teams=vec(U8), payload=vec(U8))
+FINISHER = struct(seat=SEAT, ahead=U8, open=U8)
 CHECKPOINT = struct(
     frame=FRAME,
     state=HASH,
@@ -160,13 +161,13 @@ CHECKPOINT = struct(
     standings=per_seat(option(SEAT)),
     charged=per_seat(U32),
 )
-TALLY = struct(charged=per_seat(U32), standings=option(FINISH), details=DETAILS, last=option(CHECKPOINT))
+TALLY = struct(charged=per_seat(U32), standings=option(FINISH), tied=U8, payload=vec(U8), last=option(CHECKPOINT))
 RULING = enum(
-    start=struct(lives=per_seat(option(LIFE)), setup=HASH),
+    start=struct(lives=per_seat(option(LIFE)), setup=HASH, teams=vec(U8)),
     admit=signed(JOIN_REQUEST),
     strike=struct(after=FRAME, out=U8),
     resume=struct(frame=FRAME, terms=TERMS),
-    record=struct(frame=FRAME, decisions=vec(DECISION), finishers=vec(row(SEAT, U8))),
+    record=struct(frame=FRAME, decisions=vec(DECISION), finishers=vec(FINISHER)),
     end=row(enum(finished=FINISH, void=struct(cheater=SEAT)), TALLY),
 )
 VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULING, give_up=None))
@@ -174,7 +175,7 @@ ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
 COMPLAINT = struct(turn=U32, checkpoint=FRAME, seat=SEAT)
 HALT = struct(turn=U32, after=FRAME)
 PRESENCE = struct(term=U8, count=U32, due=FRAME, decided=option(row(FRAME, raw(16))), height=U32)
-CHECKPOINT_VOTE = struct(checkpoint=CHECKPOINT, height=U32)
+CHECKPOINT_VOTE = struct(checkpoint=CHECKPOINT, height=U32, fair=BOOL)
 PIECE_ID = struct(level=U8, index=U32)
 MESSAGE = enum(
     join_request=signed(JOIN_REQUEST),
@@ -222,7 +223,7 @@ PART = enum(
     gossip=MESSAGE,
     have=vec(raw(4)),
     ruled=ENTRY,
-    offer=option(struct(body=CHECKPOINT, signatures=vec(row(SEAT, U32, SIGNATURE)))),
+    offer=option(struct(body=CHECKPOINT, signatures=vec(row(SEAT, U32, BOOL, SIGNATURE)))),
     ask=row(FRAME, vec(PIECE_ID)),
     piece=row(FRAME, PIECE_ID, vec(U8)),
     extra=None,

@@ -44,7 +44,9 @@ class Log:
         self.members = set(self.seats)
         self.terms = [[] for _ in self.seats]
         self.removals = []  # (frame, seat)
-        self.finishers = {}  # for each seat that was removed after the line, those who crossed no later
+        self.finishers = {}  # for each seat that was removed after the line, those ahead and those left open
+        self.pairs = set()  # (winner, loser), as the first record to order the two has them
+        self.teams = []
         self.told = []  # (kind, seat, frame), as a trace has them
         self.records = {}  # the decisions up to the step of each frame, since the last
         self.about = defaultdict(list)  # the strikes and resumptions after each frame
@@ -76,6 +78,8 @@ class Log:
         self.memberships.append(set(self.members))
 
     def _start(self, fields):
+        self.teams = fields["teams"]
+        need(len(self.teams) in (0, len(self.seats)), "the teams don't fit")
         for seat, life in zip(self.seats, fields["lives"]):
             if life:
                 self.terms[seat].append(Term(life, 1))
@@ -113,8 +117,14 @@ class Log:
                 self.members.remove(seat)
                 self.removals.append((decision["frame"], seat))
         removed = {it["seat"] for it in fields["decisions"] if it["change"] == "remove"}
-        need({seat for seat, _ in fields["finishers"]} <= removed, "a record places a seat that it does not remove")
-        self.finishers |= {seat: codec.seats(no_later) for seat, no_later in fields["finishers"]}
+        need({it["seat"] for it in fields["finishers"]} <= removed, "a record places a seat that it does not remove")
+        placed = {it["seat"]: (codec.seats(it["ahead"]), codec.seats(it["open"])) for it in fields["finishers"]}
+        self.finishers |= placed
+        for seat, (ahead, undecided) in placed.items():
+            ahead = ahead & (self.members | set(self.finishers)) - {seat}
+            pairs = {(other, seat) for other in ahead}
+            pairs |= {(seat, other) for other in set(self.seats) - ahead - undecided - {seat}}
+            self.pairs |= {pair for pair in pairs if pair[::-1] not in self.pairs}
 
     def _end(self, fields):
         self.outcome, self.tally = fields
@@ -129,22 +139,21 @@ class Log:
         last = [seat for seat in said["removed"][::-1] if seat not in self.finishers]
         need(ranking[len(ranking) - len(last) :] == last, "the removed are not last, the earliest lowest")
         need(all(places.count(places[seat]) == 1 for seat in last), "a removed seat has drawn")
-        for seat, no_later in self.finishers.items():
-            beaten = set(self.seats) - no_later - {seat}
-            need(all(places[seat] < places[other] for other in beaten), f"seat {seat} is behind one that it beat")
+        for winner, loser in self.pairs:
+            need(places[winner] < places[loser], f"seat {winner} is not ahead of one that it beat")
 
     def statement(self):
         outcome, fields = codec.variant(self.outcome)
         removed = [seat for _, seat in sorted(self.removals, key=lambda removal: removal[0])]
         facts = {**fields, "outcome": outcome, "protocol": codec.VERSION, "race": self.binding.name, "removed": removed}
         facts["lives"] = [terms[-1].life if terms else None for terms in self.terms]
-        details, places = self.tally["details"], {}
+        places = {}
         for at, seat in enumerate(fields.get("ranking", [])):
-            is_tied = at > 0 and seat in codec.seats(details["tied"])
+            is_tied = at > 0 and seat in codec.seats(self.tally["tied"])
             places[seat] = places[fields["ranking"][at - 1]] if is_tied else at + 1
         more = {name: self.tally[name] for name in ("charged", "standings")}
-        more |= {"places": [places[seat] for seat in sorted(places)], "teams": details["teams"]}
-        more["payload"] = bytes(details["payload"]).hex()
+        more |= {"places": [places[seat] for seat in sorted(places)], "teams": self.teams}
+        more["payload"] = bytes(self.tally["payload"]).hex()
         facts |= {name: value for name, value in more.items() if value}
         facts["charged"] = facts["charged"][: len(self.seats)]
         return json.dumps(facts, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
@@ -157,16 +166,16 @@ def verify(result, roster):
         log.append(entry)
     need(log.outcome, "the log has no end")
     need(result["statement"] == log.statement(), "the statement does not follow from the log")
-    (outcome, fields), details = codec.variant(log.outcome), log.tally["details"]
+    (outcome, fields), tally = codec.variant(log.outcome), log.tally
     if outcome == "finished":
         need(sorted(fields["ranking"]) == list(log.seats), "the ranking is not of all seats")
-        need(codec.seats(details["tied"]) <= set(fields["ranking"][1:]), "a seat has drawn with nobody")
-        need(len(details["teams"]) in (0, len(log.seats)) and len(details["payload"]) <= 256, "the details don't fit")
+        need(codec.seats(tally["tied"]) <= set(fields["ranking"][1:]), "a seat has drawn with nobody")
+        need(len(tally["payload"]) <= 256, "the payload is too long")
         log.need_recorded_places()
         last = log.tally["last"]
         need(last and (last["frame"], last["state"]) == (fields["frame"], fields["hash"]), "it certifies another state")
     else:
-        need(not any(details.values()), "a void has details")
+        need(not tally["tied"] and not tally["payload"], "a void has details")
         need(result.get("proof") and log.binding.convicts(result["proof"], fields["cheater"]), "no proof of cheating")
     log.need_quorum([int(seat) for seat in result["signatures"]])
     for seat, signature in result["signatures"].items():

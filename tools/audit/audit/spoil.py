@@ -272,7 +272,7 @@ RESULTS = [
     (EVENTFUL, lambda result: result["log"][1]["signatures"].append(result["log"][1]["signatures"][0])),
     (EVENTFUL, lambda result: result["log"][1]["body"].update(round=7)),
     (EVENTFUL, lambda result: result["log"].pop()),
-    (EVENTFUL, lambda result: result["log"][-1]["body"]["ballot"]["precommit"]["end"][1]["details"]["payload"].pop()),
+    (EVENTFUL, lambda result: result["log"][-1]["body"]["ballot"]["precommit"]["end"][1]["payload"].pop()),
     (EVENTFUL, lambda result: result.update(statement=result["statement"].replace('"payload":"', '"payload":"00'))),
     (VOID, lambda result: result.pop("proof")),
     (VOID, lambda result: result["proof"].update(inputs=result["proof"]["inputs"][:1] * 2)),

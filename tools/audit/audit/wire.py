@@ -50,8 +50,8 @@ def signatures_in(part):
     elif kind == "naming":
         yield from (("complaint", seat, fields["body"], signature) for seat, signature in fields["signatures"])
     elif kind == "offer" and fields:
-        for seat, height, signature in fields["signatures"]:
-            yield "checkpoint", seat, {"checkpoint": fields["body"], "height": height}, signature
+        for seat, height, fair, signature in fields["signatures"]:
+            yield "checkpoint", seat, {"checkpoint": fields["body"], "height": height, "fair": fair}, signature
     elif kind == "proof":
         for half in fields["inputs"]:
             yield from signatures_in({"inputs": half})

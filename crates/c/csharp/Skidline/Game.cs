@@ -30,7 +30,8 @@ namespace Skidline
         public abstract bool IsOver(ReadOnlySpan<byte> state);
 
         /// <summary>
-        /// Adds to the result once the race is over. By seat, set `tied` for each that drew with the one ranked just before it, and
+        /// Adds to the result. It is asked of the starting state, for the teams, and then once the race is over.
+        /// By seat, set `tied` for each that drew with the one ranked just before it, and
         /// `teams` for all or none. Returns how many bytes it has written to `payload`.
         /// </summary>
         public virtual int Details(ReadOnlySpan<byte> state, Span<bool> tied, Span<byte> teams, Span<byte> payload) => 0;

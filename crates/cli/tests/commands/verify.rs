@@ -74,7 +74,7 @@ fn signed_result(roster: &Roster, signers: [usize; 5], restarted: Option<Seat>) 
         log.push(Certificate { signatures: voters.iter().map(sign).collect(), body }, context);
     };
     let (lives, setup) = (PerSeat([Some(Bytes([1; _])); _]), Hash::default());
-    rule(&mut context, Ruling::Start { lives, setup }, Seats::ALL);
+    rule(&mut context, Ruling::Start { lives, setup, teams: Vec::new() }, Seats::ALL);
     if let Some(seat) = restarted {
         let request = JoinRequest { life: Bytes([2; _]), term: 1, setup };
         let admission = Ruling::Admit(context.sign(&key(seat), seat, request));

@@ -56,9 +56,11 @@ impl Peddler {
             return Some(genuine);
         };
         let (checkpoint, height) = (stock.checkpoint, turn.forger.log.height());
-        let vote = CheckpointVote { checkpoint, height };
-        let gang =
-            turn.gang.iter().map(|by| (by, (height, turn.forger.sign_as(by, vote).signature)));
+        let vote = CheckpointVote { checkpoint, height, fair: true };
+        let gang = turn
+            .gang
+            .iter()
+            .map(|by| (by, (height, true, turn.forger.sign_as(by, vote).signature)));
         let stolen = genuine.signatures.into_iter().filter(|(by, _)| !turn.gang.contains(*by));
         Some(Certificate { body: checkpoint, signatures: gang.chain(stolen).collect() })
     }

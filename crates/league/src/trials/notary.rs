@@ -22,6 +22,8 @@ pub struct Notary {
     pub dropped_out: Seats,
     /// The seats of which its records show a signed input, and the frame of that.
     pub last_inputs: Vec<(Seat, Frame)>,
+    /// The seats that call its checkpoints fair. At first all do.
+    pub fair: Seats,
     /// The term of each seat that it signs inputs in.
     terms: PerSeat<u8>,
     log: Log,
@@ -30,15 +32,25 @@ pub struct Notary {
 impl Notary {
     /// Starts the race with the seats that are `present`.
     pub fn start(roster: &Roster, keys: Vec<SecretKey>, present: Seats) -> Notary {
+        Notary::start_in_teams(roster, keys, present, Vec::new())
+    }
+
+    pub fn start_in_teams(
+        roster: &Roster,
+        keys: Vec<SecretKey>,
+        present: Seats,
+        teams: Vec<u8>,
+    ) -> Notary {
         let log = Log::new(roster);
         let signers = present.iter().take(log.quorum()).collect();
         let (context, dropped_out, last_inputs) =
             (SigningContext::new(roster.clone()), Seats::NONE, Vec::new());
-        let terms = PerSeat::default();
-        let mut notary = Notary { keys, signers, dropped_out, last_inputs, context, terms, log };
+        let (terms, fair) = (PerSeat::default(), Seats::ALL);
+        let mut notary =
+            Notary { keys, signers, dropped_out, last_inputs, context, fair, terms, log };
         let lives =
             PerSeat::from_fn(|seat| roster.first_life(seat).filter(|_| present.contains(seat)));
-        notary.rule(Ruling::Start { lives, setup: Hash::default() });
+        notary.rule(Ruling::Start { lives, setup: Hash::default(), teams });
         notary
     }
 
@@ -106,11 +118,12 @@ impl Notary {
         let (state, inputs, outline, charged) = Default::default();
         let standings = std::array::from_fn(|place| ranking.get(place).copied());
         let body = Checkpoint { frame, state, inputs, outline, standings, charged };
-        let vote = CheckpointVote { checkpoint: body, height: self.log.height() };
         let sign = |by: Seat| {
-            (by, (vote.height, self.context.sign(&self.keys[by.index()], by, vote).signature))
+            let (height, fair) = (self.log.height(), self.fair.contains(by));
+            let vote = CheckpointVote { checkpoint: body, height, fair };
+            self.context.sign(&self.keys[by.index()], by, vote)
         };
-        Certificate { body, signatures: self.signers.iter().map(sign).collect() }
+        CheckpointCertificate::of(body, self.signers.iter().map(sign))
     }
 
     pub fn record(

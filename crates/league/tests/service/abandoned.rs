@@ -4,7 +4,7 @@ use skidline_league::trials::Notary;
 use skidline_league_client::RaceState;
 use skidline_net::fresh_life;
 use skidline_protocol::wire::{Ruling, Tally};
-use skidline_sync::{Details, Frame, Hash, Outcome, Seats, Standings};
+use skidline_sync::{Frame, Hash, Outcome, Seats, Standings};
 
 use crate::field::*;
 
@@ -212,10 +212,9 @@ async fn a_record_of_a_finish_is_rated_with_its_draws_and_teams() {
         (1, "", vec![0, 1, 2, 0], None, "1234", "++--"),
     ] {
         let race = field.race().await;
-        let mut notary = crate::counting::all_leave_but(&race, stayers);
+        let mut notary = crate::counting::all_leave_teams_but(&race, teams, stayers);
         let (frame, hash, ranking) = (Frame(3600), Hash::default(), order("0123"));
-        let details = Details { tied: seats(tied), teams, ..Details::default() };
-        let tally = Tally { details, ..Tally::default() };
+        let tally = Tally { tied: seats(tied), ..Tally::default() };
         notary.rule(Ruling::End(Outcome::Finished { frame, hash, ranking }, tally));
         let proof = cheater.map(|it| notary.fork(seat(it)));
         field.record(&race, &notary.record(seat(3), Seats::NONE, None, proof)).await.unwrap();

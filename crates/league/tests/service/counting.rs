@@ -2,7 +2,7 @@ use skidline_league::trials::Notary;
 use skidline_league_client::{Leaderboard, RaceState};
 use skidline_net::{fresh_key, fresh_life};
 use skidline_protocol::wire::Tally;
-use skidline_sync::{Details, Frame, Hash, Outcome, RaceResult, Roster, Seats, Standings};
+use skidline_sync::{Frame, Hash, Outcome, RaceResult, Roster, Seats, Standings};
 use tokio::task::JoinSet;
 
 use crate::field::*;
@@ -187,7 +187,12 @@ async fn nor_can_it_undo_the_race_with_a_second_result() {
 
 /// A race that all have left after the line, in the order of their seats, but for the last `stayers`.
 pub fn all_leave_but(race: &Race, stayers: usize) -> Notary {
-    let (mut notary, all) = (race.start(), race.roster.seats());
+    all_leave_teams_but(race, Vec::new(), stayers)
+}
+
+pub fn all_leave_teams_but(race: &Race, teams: Vec<u8>, stayers: usize) -> Notary {
+    let all = race.roster.seats();
+    let mut notary = Notary::start_in_teams(&race.roster, race.keys.clone(), all, teams);
     notary.signers = all;
     for leaver in all.iter().take(all.len() - stayers) {
         notary.rule(removal(leaver, Some(Seats::first(leaver.index() + 1))));
@@ -209,9 +214,11 @@ async fn nor_can_the_last_few_join_the_winners_team() {
         let race = field.race().await;
         let ranking = Vec::from_iter(race.roster.seats());
         let outcome = Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking };
-        let tally = Tally { details: Details { teams, ..Details::default() }, ..Tally::default() };
         field
-            .result(&race, &all_leave_but(&race, stayers).end(outcome, tally, None))
+            .result(
+                &race,
+                &all_leave_teams_but(&race, teams, stayers).end(outcome, Tally::default(), None),
+            )
             .await
             .unwrap();
         assert_eq!(field.moves(&race).await, moves);

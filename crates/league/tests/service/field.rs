@@ -11,7 +11,7 @@ use skidline_league_client::{
     http_client,
 };
 use skidline_net::{fresh_key, fresh_life};
-use skidline_protocol::wire::{Decision, Ruling};
+use skidline_protocol::wire::{Decision, Finisher, Ruling};
 use skidline_sync::{
     Abandonment, Change, Frame, PROTOCOL_VERSION, RaceResult, Roster, Seat, Seats, SecretKey, Why,
 };
@@ -271,7 +271,8 @@ pub fn seat(number: usize) -> Seat {
 pub fn removal(leaver: Seat, no_later: Option<Seats>) -> Ruling {
     let frame = Frame(3630);
     let decisions = vec![Decision { seat: leaver, change: Change::Remove, frame, why: Why::Left }];
-    Ruling::Record { frame, decisions, finishers: Vec::from_iter(no_later.map(|it| (leaver, it))) }
+    let finisher = no_later.map(|open| Finisher { seat: leaver, ahead: Seats::NONE, open });
+    Ruling::Record { frame, decisions, finishers: Vec::from_iter(finisher) }
 }
 
 pub fn copy_folder(from: &Path, to: &Path) {

@@ -6,11 +6,11 @@ use skidline_league::trials::Notary;
 use skidline_league_client::{Credentials, RaceState, unix_ms};
 use skidline_net::{fresh_key, fresh_life};
 use skidline_protocol::wire::{Ruling, Tally};
-use skidline_sync::{Abandonment, Details, Frame, Hash, Outcome, Seats};
+use skidline_sync::{Frame, Hash, Outcome, Seats};
 use tokio::time::timeout;
 
 use crate::abandoned::show;
-use crate::counting::all_leave_but;
+use crate::counting::{all_leave_but, all_leave_teams_but};
 use crate::field::*;
 use crate::requests::send;
 
@@ -154,25 +154,10 @@ async fn a_team_race_is_rated_by_teams_though_most_have_left_after_the_line() {
     let race = field.race().await;
     let outcome =
         Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking: order("0123") };
-    let details = Details { teams: vec![0, 1, 0, 1], ..Details::default() };
-    let result = all_leave_but(&race, 1).end(outcome, Tally { details, ..Tally::default() }, None);
+    let result =
+        all_leave_teams_but(&race, vec![0, 1, 0, 1], 1).end(outcome, Tally::default(), None);
     field.result(&race, &result).await.unwrap();
     assert_eq!(field.moves(&race).await, "+-+-", "known issue L25: it is rated by seats");
-}
-
-/// Seats 0 and 1 have won and left. The other two write one of themselves into the winner's team.
-#[tokio::test]
-#[should_panic(expected = "known issue L25")]
-async fn half_of_the_seats_cannot_join_the_winners_team() {
-    let field = Field::open("--seats 4").await;
-    let race = field.race().await;
-    let outcome =
-        Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking: order("0123") };
-    let details = Details { teams: vec![0, 1, 2, 0], ..Details::default() };
-    let result = all_leave_but(&race, 2).end(outcome, Tally { details, ..Tally::default() }, None);
-    field.result(&race, &result).await.unwrap();
-    let moves = field.moves(&race).await;
-    assert!(moves.ends_with('-'), "known issue L25: the last seat gains: {moves}");
 }
 
 /// Seat 2 has won and stayed. The log says only that it crossed the line no later than those who left.
@@ -227,23 +212,6 @@ async fn most_records_protect_one_who_was_let_in_again_and_never_raced() {
     field.until_rated(&race).await;
     let places = field.places(&race).await;
     assert!(places == "1234", "known issue L13: it is rated last: {places}");
-}
-
-/// `skidline verify` goes by this. Seat 1 puts an earlier input of its own in its rival's record.
-#[tokio::test]
-#[should_panic(expected = "known issue L26")]
-async fn a_record_whose_inputs_were_swapped_does_not_verify() {
-    let race = Field::open("--seats 2").await.race().await;
-    let mut notary = race.start();
-    let [mut true_one, other] = [730, 130].map(|last| {
-        notary.last_inputs = vec![(seat(0), Frame(730)), (seat(1), Frame(last))];
-        let record = notary.abandon(seat(0), Seats::NONE, Frame(720), &order("01"));
-        serde_json::to_value(record).unwrap()
-    });
-    assert_ne!(true_one["claims"][1], other["claims"][1]);
-    true_one["claims"][1] = other["claims"][1].clone();
-    let changed: Abandonment = serde_json::from_value(true_one).unwrap();
-    assert!(changed.verify(&race.roster).is_err(), "known issue L26: it verifies");
 }
 
 /// As when PostgreSQL fails over to a replica that lags. The second copy has never seen the request.

@@ -24,7 +24,11 @@ pub struct Entry {
 
 /// The ruling that starts a race with everyone in it.
 pub fn start() -> Ruling {
-    Ruling::Start { lives: PerSeat::from_fn(|_| Some(Life::default())), setup: Hash::default() }
+    Ruling::Start {
+        lives: PerSeat::from_fn(|_| Some(Life::default())),
+        setup: Hash::default(),
+        teams: Vec::new(),
+    }
 }
 
 impl World {

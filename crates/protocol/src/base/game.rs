@@ -100,7 +100,9 @@ pub trait Game {
     /// Every seat, winner first, once the race is over; `None` until then. Any other list is a [`BadRanking`](crate::BadRanking).
     fn ranking(&self, state: &Self::State) -> Option<Vec<Seat>>;
 
-    /// Draws, teams and a payload for the result, once there is a ranking. They must follow from `state` alone.
+    /// Draws, teams and a payload for the result. They must follow from `state` alone.
+    ///
+    /// It is asked of the starting state, for the teams, and then once there is a ranking.
     fn details(&self, _state: &Self::State) -> Details {
         Details::default()
     }
@@ -112,7 +114,7 @@ pub trait Game {
     }
 
     /// The frame in which `seat` crossed the line, which must never change. If it drops out after
-    /// that it keeps its place, and stays ahead of all who cross later, whatever the ranking says.
+    /// that it keeps its place, behind all who raced over the line sooner and ahead of all who cross later, whatever the ranking says.
     fn finished_at(&self, _state: &Self::State, _seat: Seat) -> Option<Frame> {
         None
     }

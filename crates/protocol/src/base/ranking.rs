@@ -9,7 +9,7 @@ use crate::{Seat, Seats};
 pub struct Details {
     /// Each of these seats has drawn with the one just before it in the ranking.
     pub tied: Seats,
-    /// The team of each seat, in seat order, or none at all.
+    /// The team of each seat, in seat order, or none at all. They are those of the starting state, and must never change.
     pub teams: Vec<u8>,
     /// Anything of the game's own, such as lap times.
     pub payload: Vec<u8>,
@@ -24,13 +24,17 @@ impl Details {
         let followers: Seats = ranking.iter().skip(1).copied().collect();
         if let Some(seat) = (self.tied - followers).iter().next() {
             Err(BadRanking::TiedWithNobody(seat.into()))
-        } else if ![0, ranking.len()].contains(&self.teams.len()) {
-            Err(BadRanking::Teams(self.teams.len()))
         } else if self.payload.len() > Self::MAX_PAYLOAD {
             Err(BadRanking::Payload(self.payload.len()))
         } else {
-            Ok(())
+            self.check_teams(ranking.len())
         }
+    }
+
+    /// The same for the teams alone, in a race of so many `seats`.
+    pub fn check_teams(&self, seats: usize) -> Result<(), BadRanking> {
+        let count = self.teams.len();
+        if [0, seats].contains(&count) { Ok(()) } else { Err(BadRanking::Teams(count)) }
     }
 
     /// The place of each seat, in seat order and from 1. Those who drew share one, as in 1, 1, 3.
@@ -63,6 +67,9 @@ pub enum BadRanking {
     /// This many seats have a [team](Details::teams).
     #[error("the game's details give a team to {0} seats, and must give one to all or none")]
     Teams(usize),
+    /// The [teams](Details::teams) at the finish are not those of the starting state.
+    #[error("the game's details have other teams at the finish than in its starting state")]
+    TeamsChanged,
     /// The [payload](Details::payload) has this many bytes.
     #[error("the game's payload has {0} bytes, and may have {max}", max = Details::MAX_PAYLOAD)]
     Payload(usize),

@@ -1,6 +1,6 @@
 //! Why a peer may not race.
 
-use crate::{PROTOCOL_VERSION, Roster};
+use crate::{BadRanking, PROTOCOL_VERSION, Roster};
 
 /// Why a session could not be made.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -11,6 +11,9 @@ pub enum SetupError {
     /// A value of `Setup::config` is out of its range.
     #[error("bad settings: {0}")]
     Config(&'static str),
+    /// The [teams](crate::Details::teams) of the game's starting state don't fit the roster.
+    #[error(transparent)]
+    Teams(BadRanking),
     /// The roster names another [version](PROTOCOL_VERSION) of the protocol.
     #[error(
         "this race is for version {roster} of the protocol, and this program speaks version {PROTOCOL_VERSION}"

@@ -10,11 +10,11 @@ use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::{Entry, Log};
 use crate::protocol::proof::Proof;
 use crate::protocol::run::Claim;
-use crate::protocol::signing::SigningContext;
+use crate::protocol::signing::{SigningContext, encode};
 use crate::protocol::v3;
 use crate::protocol::version::{OtherProtocol, Reader, Unread, UnreadableVersion};
 use crate::{
-    BadRanking, Frame, Outcome, PROTOCOL_VERSION, Roster, Seat, Seats, SecretKey, Signature,
+    BadRanking, Frame, Hash, Outcome, PROTOCOL_VERSION, Roster, Seat, Seats, SecretKey, Signature,
     Standings,
 };
 
@@ -53,7 +53,7 @@ pub struct Abandoned {
     pub rulings: u32,
     /// The seats that those removed, earliest first.
     pub removed: Vec<Seat>,
-    /// How the race stood at the last certified checkpoint. Removed seats are where the game had them.
+    /// How the race stood at a certified checkpoint, if a quorum called that fair. Removed seats are where the game had them.
     pub standings: Option<Standings>,
     /// The seats that signed that checkpoint.
     #[serde(with = "listed")]
@@ -96,7 +96,9 @@ impl Abandoned {
             admitted: Seats::ALL.filter(|seat| log.lineup().latest(seat).is_some()),
             rulings: log.height(),
             removed: log.lineup().removals().into_iter().map(|(_, seat)| seat).collect(),
-            standings: certificate.and_then(|it| it.body.tally().standings),
+            standings: certificate
+                .filter(|it| it.is_fair(log))
+                .and_then(|it| it.body.tally().standings),
             certifiers: certificate.map_or(Seats::NONE, |it| it.signers()),
             ruled: log.outcome().cloned(),
             cheater: proof.map(Proof::cheater),
@@ -106,14 +108,17 @@ impl Abandoned {
     }
 
     /// The signed text. It has no `outcome`, so it can't pass for the statement of a result.
-    fn text(&self) -> String {
+    fn text(&self, claims: &[Claim]) -> String {
         #[derive(Serialize)]
         struct Text<'a> {
             protocol: u32,
             #[serde(flatten)]
             proved: &'a Abandoned,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            claims: Option<Hash>,
         }
-        let text = Text { protocol: PROTOCOL_VERSION, proved: self };
+        let claims = (!claims.is_empty()).then(|| Hash::of(&encode(&claims)));
+        let text = Text { protocol: PROTOCOL_VERSION, proved: self, claims };
         serde_json::to_string(&text).expect("plain values always encode")
     }
 }
@@ -195,7 +200,8 @@ impl Abandonment {
         claims: Vec<Claim>,
     ) -> Abandonment {
         let abandonment =
-            Abandoned::of(account, log, certificate.as_ref(), proof.as_ref(), &claims).text();
+            Abandoned::of(account, log, certificate.as_ref(), proof.as_ref(), &claims)
+                .text(&claims);
         let (signature, log) = (key.sign(abandonment.as_bytes()), log.entries().to_vec());
         Abandonment { abandonment, signature, log, certificate, proof, claims, v3: None }
     }
@@ -252,7 +258,9 @@ impl Abandonment {
         let (certificate, proof) = (self.certificate.as_ref(), self.proof.as_ref());
         let proved = Abandoned::of(account, &log, certificate, proof, &self.claims);
         self.check_evidence(&proved, &log, &context)?;
-        (proved.text() == self.abandonment).then_some(proved).ok_or(InvalidAbandonment::OtherText)
+        (proved.text(&self.claims) == self.abandonment)
+            .then_some(proved)
+            .ok_or(InvalidAbandonment::OtherText)
     }
 
     fn check_evidence(
@@ -279,6 +287,7 @@ impl Abandonment {
             .as_ref()
             .is_some_and(|it| !it.ranking.is_empty() && is_bad(&it.ranking))
             || matches!(&proved.ruled, Some(Outcome::Finished { ranking, .. }) if is_bad(ranking))
+            || log.details().check_teams(context.roster().seats().len()).is_err()
             || !super::result::keeps_recorded_places(log)
         {
             Err(InvalidAbandonment::BadRanking)

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log::Log;
 use super::roll::Digest;
-use super::ruling::{Height, Tally, quorum};
+use super::ruling::{Height, Tally, minority, quorum};
 use super::signing::{Certificate, Signable, Signed, SignedKind, SigningContext};
 use super::snapshot::Outline;
 use crate::{Certified, Frame, Hash, MAX_SEATS, PerSeat, Seat, Seats, Signature, Standings};
@@ -35,6 +35,8 @@ impl Checkpoint {
 pub struct CheckpointVote {
     pub checkpoint: Checkpoint,
     pub height: Height,
+    /// No kart stands still in it whose player may have given up, so a race may be rated by its standings.
+    pub fair: bool,
 }
 
 impl Signable for CheckpointVote {
@@ -43,17 +45,25 @@ impl Signable for CheckpointVote {
     }
 }
 
-pub type CheckpointCertificate = Certificate<Checkpoint, (Height, Signature)>;
+/// Each signer has its own height and its own word on fairness, so a split on those costs no certificate.
+pub type CheckpointCertificate = Certificate<Checkpoint, (Height, bool, Signature)>;
 
 impl CheckpointCertificate {
+    /// Those of `votes` that are for `body`.
+    pub fn of(body: Checkpoint, votes: impl Iterator<Item = Signed<CheckpointVote>>) -> Self {
+        let alike = votes.filter(|vote| vote.body.checkpoint == body);
+        let signatures = alike.map(|it| (it.seat, (it.body.height, it.body.fair, it.signature)));
+        Certificate { body, signatures: signatures.collect() }
+    }
+
     pub fn certified(&self) -> Certified {
         Certified { frame: self.body.frame, hash: self.body.state, signers: self.signers() }
     }
 
     pub fn votes(&self) -> impl Iterator<Item = Signed<CheckpointVote>> {
-        self.signatures.iter().map(|&(seat, (height, signature))| Signed {
+        self.signatures.iter().map(|&(seat, (height, fair, signature))| Signed {
             seat,
-            body: CheckpointVote { checkpoint: self.body, height },
+            body: CheckpointVote { checkpoint: self.body, height, fair },
             signature,
         })
     }
@@ -63,12 +73,33 @@ impl CheckpointCertificate {
     /// Votes cast in ignorance of a removal are held to the larger quorum of before it. Those cast in
     /// ignorance of a strike before this frame count for nothing.
     pub fn has_quorum(&self, log: &Log) -> bool {
+        self.has_quorum_of(Seats::ALL, log)
+    }
+
+    /// Whether such a quorum has called it fair. One of those is honest.
+    pub fn is_fair(&self, log: &Log) -> bool {
+        self.has_quorum_of(self.saying(true), log)
+    }
+
+    /// Whether more have called it unfair than can be liars, and no quorum fair. It may be neither.
+    pub fn is_unfair(&self, log: &Log) -> bool {
+        let members = log.lineup().members();
+        (self.saying(false) & members).len() > minority(members.len()) && !self.is_fair(log)
+    }
+
+    fn saying(&self, fair: bool) -> Seats {
+        self.votes().filter(|it| it.body.fair == fair).map(|it| it.seat).collect()
+    }
+
+    fn has_quorum_of(&self, seats: Seats, log: &Log) -> bool {
         let least = log.height_for(self.body.frame);
-        self.signatures.iter().filter(|(_, (knew, _))| *knew >= least).any(|&(_, (height, _))| {
+        let knew = |height| {
+            self.signatures.iter().filter(move |it| seats.contains(it.0) && it.1.0 >= height)
+        };
+        knew(least).any(|&(_, (height, ..))| {
             let height = height.min(log.height());
-            let aware = self.signatures.iter().filter(|(_, (knew, _))| *knew >= height);
             let members = log.members_at(height);
-            (aware.map(|&(seat, _)| seat).collect::<Seats>() & members).len()
+            (knew(height).map(|it| it.0).collect::<Seats>() & members).len()
                 >= quorum(members.len())
         })
     }

@@ -3,7 +3,7 @@
 use crate::protocol::halts::Turn;
 use crate::protocol::mark::Term;
 use crate::protocol::roll::Amendment;
-use crate::protocol::ruling::{Ruling, minority, quorum};
+use crate::protocol::ruling::{Finisher, Ruling, minority, quorum};
 use crate::{Change, Frame, Life, PerSeat, Seat, Seats};
 
 /// One term of a seat.
@@ -23,8 +23,10 @@ pub struct Lineup {
     recorded: Option<Frame>,
     /// In the order of the log, each with the frame it is gone from.
     removals: Vec<(Frame, Seat)>,
-    /// For each that was removed after the line, the seats that had crossed it no later.
-    finishers: PerSeat<Option<Seats>>,
+    /// What the records say of those that were removed after the line, and whom that puts ahead of each seat.
+    finishers: PerSeat<Option<Finisher>>,
+    beaten_by: PerSeat<Seats>,
+    teams: Vec<u8>,
     /// In the order of the log and of their frames alike, each with the frame that it follows.
     amendments: Vec<(Frame, Amendment)>,
     turn: Turn,
@@ -33,8 +35,20 @@ pub struct Lineup {
 impl Lineup {
     pub fn new(members: Seats) -> Lineup {
         let (terms, starters, active, recorded, removals, amendments, turn) = Default::default();
-        let finishers = PerSeat::default();
-        Lineup { terms, members, starters, active, recorded, removals, finishers, amendments, turn }
+        let (finishers, beaten_by, teams) = Default::default();
+        Lineup {
+            terms,
+            members,
+            starters,
+            active,
+            recorded,
+            removals,
+            finishers,
+            beaten_by,
+            teams,
+            amendments,
+            turn,
+        }
     }
 
     /// Every seat whose removal has not been recorded.
@@ -117,22 +131,31 @@ impl Lineup {
         removed.filter(|&seat| self.finishers[seat].is_none()).collect()
     }
 
-    /// Those that had crossed the line no later than `seat`, if it was removed after that.
-    pub fn finisher(&self, seat: Seat) -> Option<Seats> {
+    /// The team of each seat, or none at all.
+    pub fn teams(&self) -> &[u8] {
+        &self.teams
+    }
+
+    /// The seats that were removed after the line.
+    pub fn finishers(&self) -> Seats {
+        self.finishers.present()
+    }
+
+    /// The place that `seat` was given, if it is one of those.
+    pub fn finisher(&self, seat: Seat) -> Option<Finisher> {
         self.finishers[seat]
     }
 
-    /// The seats that were removed after the line, and had crossed it before `seat`.
+    /// The seats that those places put ahead of `seat`. Liars can make that go round in a circle.
     pub fn beaten_by(&self, seat: Seat) -> Seats {
-        Seats::ALL
-            .without(seat)
-            .filter(|by| self.finishers[by].is_some_and(|it| !it.contains(seat)))
+        self.beaten_by[seat]
     }
 
     pub fn apply(&mut self, ruling: &Ruling) {
         let open = |life| TermRecord { life };
         match ruling {
-            Ruling::Start { lives, .. } => {
+            Ruling::Start { lives, teams, .. } => {
+                self.teams.clone_from(teams);
                 self.starters = lives.present() & self.members;
                 self.active = self.starters;
                 self.starters
@@ -157,11 +180,22 @@ impl Lineup {
                 }
                 // Only the quorum that removes a seat has a say in its place.
                 let removed = before - self.members;
-                for &(seat, no_later) in finishers.iter().filter(|it| removed.contains(it.0)) {
-                    self.finishers[seat] = Some(no_later);
-                }
+                let finishers = finishers.iter().filter(|it| removed.contains(it.seat));
+                finishers.clone().for_each(|&it| self.finishers[it.seat] = Some(it));
+                finishers.for_each(|it| self.place(it));
             }
             Ruling::Admit(_) | Ruling::End(..) => {}
+        }
+    }
+
+    /// The first record to order two seats does so for good.
+    fn place(&mut self, &Finisher { seat, ahead, open }: &Finisher) {
+        let ahead = ahead & (self.members | self.finishers());
+        for other in Seats::ALL.without(seat) - (open - ahead) {
+            let (winner, loser) = if ahead.contains(other) { (other, seat) } else { (seat, other) };
+            if !self.beaten_by[winner].contains(loser) {
+                self.beaten_by[loser].insert(winner);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use crate::protocol::lineup::Lineup;
 use crate::protocol::mark::Term;
 use crate::protocol::ruling::{Decision, Height, Ruling, Tally, quorum, start_quorum};
 use crate::protocol::signing::{Binding, Certificate, Signable, SignedKind, SigningContext};
-use crate::{Certified, Change, Frame, Life, Outcome, Roster, Seat, Seats, Why};
+use crate::{Certified, Change, Details, Frame, Life, Outcome, Roster, Seat, Seats, Why};
 
 /// A ballot in the agreement on one ruling.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -110,6 +110,13 @@ impl Log {
             Ruling::End(outcome, tally) => Some((outcome, tally)),
             _ => None,
         }
+    }
+
+    /// The teams of the start, with the draws and the payload of the end if it has one.
+    pub fn details(&self) -> Details {
+        let (tied, payload) =
+            self.end().map(|(_, it)| (it.tied, it.payload.clone())).unwrap_or_default();
+        Details { tied, teams: self.lineup.teams().to_vec(), payload }
     }
 
     /// The last checkpoint of a finished race, for which those who ruled it have signed.

@@ -13,7 +13,7 @@ use crate::protocol::lineup::Lineup;
 use crate::protocol::log::{Entry, Log};
 use crate::protocol::proof::Proof;
 use crate::protocol::roll::Roll;
-use crate::protocol::ruling::Decision;
+use crate::protocol::ruling::{Decision, Finisher};
 use crate::protocol::signing::SigningContext;
 use crate::protocol::v3;
 use crate::protocol::version::{OtherProtocol, Reader, Unread, UnreadableVersion};
@@ -67,7 +67,7 @@ pub struct Statement {
     pub charged: Vec<u32>,
     /// For each seat, the one process that may sign this: its last to be admitted, if any was.
     pub lives: Vec<Option<Life>>,
-    /// For a void race, how it stood at its last certified checkpoint, if it had one.
+    /// For a void race, how it stood at its last fair checkpoint, if it had one.
     pub standings: Option<Standings>,
     /// For each seat, its place from 1. Those who drew share one, as in 1, 1, 3. A void race has none.
     pub places: Vec<u8>,
@@ -87,10 +87,10 @@ impl Statement {
         let life = |seat| Some(log.lineup().terms(seat).last()?.life);
         let (race, lives) = (roster.race().into(), roster.seats().iter().map(life).collect());
         let places = match &outcome {
-            Outcome::Finished { ranking, .. } => tally.details.places(ranking),
+            Outcome::Finished { ranking, .. } => log.details().places(ranking),
             Outcome::Void { .. } => Vec::new(),
         };
-        let Details { teams, payload, .. } = tally.details.clone();
+        let Details { teams, payload, .. } = log.details();
         Some(Statement {
             race,
             removed,
@@ -145,16 +145,27 @@ pub fn left_from(
     Some(own.windows(2).find(|pair| is_return(&pair[1])).map_or(left, |pair| pair[0].frame))
 }
 
-/// Those that `crossed` the line no later than `seat`, if it did so before it `left` and before it was `gone`.
+/// The place of `seat`, if it `crossed` the line before it left and before it was `gone`.
+///
+/// `decisions` and `roll` reach at least that far. Nothing later changes the answer.
 #[doc(hidden)]
 pub fn finisher(
     crossed: &PerSeat<Option<Frame>>,
-    seat: Seat,
-    left: Option<Frame>,
-    gone: Frame,
-) -> Option<Seats> {
-    let at = crossed[seat].filter(|&at| at < left.map_or(gone, |left| left.min(gone)))?;
-    Some(Seats::ALL.filter(|other| crossed[other].is_some_and(|its| its <= at)))
+    (seat, gone): (Seat, Frame),
+    roll: &Roll,
+    decisions: &[Decision],
+) -> Option<Finisher> {
+    let had_a_player =
+        |seat, at| left_from(seat, roll, decisions.iter().copied()).is_none_or(|left| at < left);
+    let was_racing = |seat, at| {
+        let last = decisions.iter().rfind(|it| it.seat == seat && it.frame <= at);
+        last.is_none_or(|it| it.change == Change::Readmit) && had_a_player(seat, at)
+    };
+    let at = crossed[seat].filter(|&at| at < gone && had_a_player(seat, at))?;
+    let no_later = Seats::ALL.without(seat).filter(|it| crossed[it].is_some_and(|its| its <= at));
+    let ahead =
+        no_later.filter(|it| crossed[it].is_some_and(|its| its < at && was_racing(it, its)));
+    Some(Finisher { seat, ahead, open: no_later - ahead })
 }
 
 /// The game's ranking with leavers and then removed seats last, the earliest removal lowest, unless they
@@ -171,15 +182,24 @@ pub fn final_ranking(
     // A leaver that is needed races on, and gains nothing by that.
     let gave_up = |seat| roll.left(seat).is_some_and(|it| it <= roll.frame() && unfinished(seat));
     let last = lineup.last_places();
-    let mut ranking = Vec::from_iter(by_game.iter().copied().filter(|seat| !last.contains(seat)));
-    ranking.sort_by_key(|&seat| (gave_up(seat), lineup.beaten_by(seat).len()));
+    let mut rest = Vec::from_iter(by_game.iter().copied().filter(|seat| !last.contains(seat)));
+    rest.sort_by_key(|&seat| gave_up(seat));
     let places = details.places(by_game);
-    let place = |seat: Seat| {
-        places.get(seat.index()).filter(|_| !gave_up(seat)).zip(Some(lineup.beaten_by(seat)))
-    };
-    let draws =
-        ranking.windows(2).filter(|it| place(it[1]).is_some() && place(it[0]) == place(it[1]));
-    let tied = draws.map(|pair| pair[1]).collect();
+    let place = |seat: Seat| places.get(seat.index()).filter(|_| !gave_up(seat));
+    let (mut ranking, mut tied, mut draw) = (Vec::new(), Seats::NONE, Seats::NONE);
+    while !rest.is_empty() {
+        let is_next = |&seat: &Seat| rest.iter().all(|&it| !lineup.beaten_by(seat).contains(it));
+        let seat = rest.remove(rest.iter().position(is_next).unwrap_or(0));
+        let is_level =
+            ranking.last().is_some_and(|&it| place(it).is_some() && place(it) == place(seat));
+        if is_level && (draw & lineup.beaten_by(seat)).is_empty() {
+            tied.insert(seat);
+        } else {
+            draw = Seats::NONE;
+        }
+        draw.insert(seat);
+        ranking.push(seat);
+    }
     ranking.extend(last);
     (ranking, Details { tied, ..details.clone() })
 }
@@ -189,11 +209,11 @@ pub fn final_ranking(
 /// The last quorum can be a single key. So it is believed only on the order of its own members.
 pub(crate) fn keeps_recorded_places(log: &Log) -> bool {
     let Some((Outcome::Finished { ranking, .. }, tally)) = log.end() else { return true };
-    let (lineup, places) = (log.lineup(), tally.details.places(ranking));
+    let (lineup, places) = (log.lineup(), log.details().places(ranking));
     let (last, place) = (lineup.last_places(), |seat: Seat| places.get(seat.index()));
     let is_behind = |&seat| lineup.beaten_by(seat).iter().all(|by| place(by) < place(seat));
     ranking.ends_with(&last)
-        && last.iter().all(|&seat| !tally.details.tied.contains(seat))
+        && last.iter().all(|&seat| !tally.tied.contains(seat))
         && ranking.iter().all(is_behind)
 }
 
@@ -344,13 +364,15 @@ impl RaceResult {
             Outcome::Finished { ref ranking, .. } => {
                 BadRanking::check("ranking", ranking, roster.seats())
                     .or(Err(InvalidResult::BadRanking))?;
-                let details = log.end().map(|(_, tally)| tally.details.check(ranking));
-                details.transpose().map_err(InvalidResult::BadDetails)?;
+                log.details().check(ranking).map_err(InvalidResult::BadDetails)?;
                 if !keeps_recorded_places(&log) {
                     return Err(InvalidResult::MovedSeat);
                 }
             }
             Outcome::Void { cheater } => {
+                log.details()
+                    .check_teams(roster.seats().len())
+                    .map_err(InvalidResult::BadDetails)?;
                 let proof = self.proof.as_ref().filter(|proof| proof.cheater() == cheater);
                 if !proof.is_some_and(|proof| proof.verify(&context)) {
                     return Err(InvalidResult::UnprovedCheat(cheater));

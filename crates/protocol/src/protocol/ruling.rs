@@ -23,7 +23,9 @@ pub const MOST_RECORDED: usize = 64;
 #[serde(rename_all = "snake_case")]
 pub enum Ruling {
     /// Admits one life for each seat that showed up. `setup` covers the settings and starting state.
-    Start { lives: PerSeat<Option<Life>>, setup: Hash },
+    ///
+    /// The [teams](Details::teams) are here, where the last few can't write them.
+    Start { lives: PerSeat<Option<Life>>, setup: Hash, teams: Vec<u8> },
     /// Gives the life that asked the seat's next term. It votes from here on, and may be vouched for.
     Admit(Signed<JoinRequest>),
     /// Suspends named seats, if any, after a frame by which the rest have halted. It ends the turn.
@@ -32,8 +34,8 @@ pub enum Ruling {
     Resume { frame: Frame, terms: Terms },
     /// Copies what the roll has decided up to `frame`. That makes it final, and lets a result prove it.
     ///
-    /// `finishers` has each seat that it removes after the line, with the seats that crossed no later.
-    Record { frame: Frame, decisions: Vec<Decision>, finishers: Vec<(Seat, Seats)> },
+    /// `finishers` has each seat that it removes after the line.
+    Record { frame: Frame, decisions: Vec<Decision>, finishers: Vec<Finisher> },
     /// The last ruling.
     End(Outcome, Tally),
 }
@@ -55,14 +57,14 @@ impl Ruling {
     /// Whether it is longer than any that an honest peer would vote for.
     pub fn is_padded(&self) -> bool {
         match self {
+            Ruling::Start { teams, .. } => teams.len() > MAX_SEATS,
             Ruling::Record { decisions, finishers, .. } => {
                 decisions.len() > MOST_RECORDED || finishers.len() > MAX_SEATS
             }
-            Ruling::End(outcome, Tally { standings, details, .. }) => {
+            Ruling::End(outcome, Tally { standings, payload, .. }) => {
                 matches!(outcome, Outcome::Finished { ranking, .. } if ranking.len() > MAX_SEATS)
                     || standings.as_ref().is_some_and(|it| it.ranking.len() > MAX_SEATS)
-                    || details.teams.len() > MAX_SEATS
-                    || details.payload.len() > Details::MAX_PAYLOAD
+                    || payload.len() > Details::MAX_PAYLOAD
             }
             _ => false,
         }
@@ -85,6 +87,17 @@ impl Decision {
     }
 }
 
+/// The place of a seat that is removed after the line. It is ahead of every seat that is not named here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Finisher {
+    pub seat: Seat,
+    /// Those that were racing when they crossed the line, in an earlier frame.
+    pub ahead: Seats,
+    /// The rest that crossed it no later. The finish orders those: the game may split a dead heat or call it a
+    /// draw, and a kart that crossed while its seat was out can still lose its place.
+    pub open: Seats,
+}
+
 /// What a result records beside its outcome.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tally {
@@ -92,8 +105,9 @@ pub struct Tally {
     pub charged: PerSeat<u32>,
     /// For a void race, how it stood at its last certified checkpoint.
     pub standings: Option<Standings>,
-    /// For a finished race, what the game adds to the ranking.
-    pub details: Details,
+    /// For a finished race, the game's [draws](Details::tied) and [payload](Details::payload).
+    pub tied: Seats,
+    pub payload: Vec<u8>,
     /// For a finished race, its last checkpoint. So the ruling itself certifies a snapshot of that frame.
     pub last: Option<Box<Checkpoint>>,
 }

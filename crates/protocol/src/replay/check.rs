@@ -7,7 +7,7 @@ use crate::protocol::FrameInputs;
 use crate::protocol::log::Log;
 use crate::protocol::mark::Deadlines;
 use crate::protocol::proof::Proof;
-use crate::protocol::result::{final_ranking, finisher, left_from};
+use crate::protocol::result::{final_ranking, finisher};
 use crate::protocol::roll::{Roll, SeatState};
 use crate::protocol::ruling::Decision;
 use crate::protocol::v3::log::Log as OldLog;
@@ -204,8 +204,8 @@ pub fn confirm_end<G: Game>(
     let has_its_place = |&(gone, seat): &(Frame, Seat)| {
         let crossed =
             PerSeat::from_fn(|it| ranking.contains(&it).then(|| finished_at(it)).flatten());
-        let no_later = finisher(&crossed, seat, left_from(seat, roll, log.recorded()), gone);
-        lineup.finisher(seat) == no_later && (no_later.is_none() || !roll.members().contains(seat))
+        let place = finisher(&crossed, (seat, gone), roll, &Vec::from_iter(log.recorded()));
+        lineup.finisher(seat) == place && (place.is_none() || !roll.members().contains(seat))
     };
     if Hash::of(&saved(game, state)) != *hash {
         Err(other("state"))

@@ -123,14 +123,18 @@ fn a_tally_is_backed_only_by_one_of_the_last_two_certificates() {
         (Field::after(&[]), Checkpoints::new(120, Snapshot::start(Vec::new())));
     let tallies = [Tally::default(), checkpoint(120, 1).tally(), checkpoint(240, 1).tally()];
     let backed = [120, 240, 360].map(|frame| {
-        checkpoints.believe(field.certificate("", checkpoint(frame, 1)));
-        tallies.each_ref().map(|tally| checkpoints.backs(tally))
+        checkpoints.believe(field.certificate("01234", checkpoint(frame, 1)));
+        checkpoints.keep_fair(&field.log);
+        tallies.each_ref().map(|tally| checkpoints.backs(tally, &field.log))
     });
     assert_eq!(backed, [[true, true, false], [false, true, true], [false, false, true]]);
     assert!(
-        !checkpoints.backs(&Checkpoint { charged: PerSeat([1; _]), ..checkpoint(360, 1) }.tally())
+        !checkpoints.backs(
+            &Checkpoint { charged: PerSeat([1; _]), ..checkpoint(360, 1) }.tally(),
+            &field.log
+        )
     );
-    assert!(!checkpoints.backs(&checkpoint(360, 2).tally()));
+    assert!(!checkpoints.backs(&checkpoint(360, 2).tally(), &field.log));
 }
 
 impl Checkpoints {

@@ -2,14 +2,21 @@
 
 use std::time::Duration;
 
-use super::{Facts, ending};
+use super::Facts;
 use crate::{Abandonment, Account, Ending, Frame};
 
 /// The record that is due: when the race ends for want of a quorum, or as soon as its player has left
 /// while it is held up. A leaver may stay on for the others, and its game should not wait for that.
+///
+/// One that the log removes after the line has one too. It proves its place, should the rest hand in nothing.
 pub fn due(facts: &Facts, ending: Option<&Ending>) -> Option<Abandonment> {
     let left = facts.finish.leaving_since().is_some();
     let is_due = match ending {
+        Some(Ending::Left | Ending::Removed(_))
+            if facts.lineup().finishers().contains(facts.me) =>
+        {
+            true
+        }
         Some(Ending::NoQuorum(_)) => true,
         None | Some(Ending::Left) => {
             left && facts.finish.obstacle().is_some() && facts.finish.abandonment().is_none()
@@ -19,22 +26,10 @@ pub fn due(facts: &Facts, ending: Option<&Ending>) -> Option<Abandonment> {
     is_due.then(|| record(facts, left))
 }
 
-/// The last certified frame whose standings may go into a record, if that is later than the one that it keeps.
-pub fn newer_fair_standings(facts: &Facts) -> Option<Frame> {
-    let kept = facts.checkpoints.fair().map(|it| it.body.frame);
-    let newer = facts.checkpoints.certified().filter(|&frame| Some(frame) > kept);
-    // One that is in the dark can't tell who may have given up, so it takes it that anyone may have.
-    let is_fair = |&frame: &Frame| match ending::is_in_the_dark(facts) {
-        true => ending::not_driving(facts, frame).is_empty(),
-        false => ending::is_fair(facts, frame),
-    };
-    newer.filter(is_fair).max()
-}
-
 fn record(facts: &Facts, left: bool) -> Abandonment {
     let (roster, log, links) = (facts.identity.roster(), facts.log(), facts.network.links());
     let silence = |seat| Some(links.get(seat)?.silence(facts.now)).filter(|&it| it < Duration::MAX);
-    let certificate = facts.checkpoints.fair().filter(|it| it.has_quorum(log)).cloned();
+    let certificate = facts.checkpoints.fair().cloned();
     let account = Account {
         race: roster.race().into(),
         seat: facts.me,

@@ -4,7 +4,7 @@
 
 use skidline_sync::wire::*;
 use skidline_sync::{
-    Bytes, Change, Config, Details, Frame, Outcome, PROTOCOL_VERSION, PerSeat, Roster, Seat, Seats,
+    Bytes, Change, Config, Frame, Outcome, PROTOCOL_VERSION, PerSeat, Roster, Seat, Seats,
     SecretKey, Standings, Why,
 };
 
@@ -43,18 +43,27 @@ fn rulings(request: Signed<JoinRequest>) -> Vec<Ruling> {
     let tally = Tally {
         charged: PerSeat([4; _]),
         standings: Some(Standings { frame: Frame(5), hash: Bytes([6; _]), ranking: vec![seat(7)] }),
-        details: Details { tied: seat(3).into(), teams: vec![1, 2], payload: vec![3] },
+        tied: seat(3).into(),
+        payload: vec![3],
         last: Some(checkpoint().into()),
     };
     vec![
-        Ruling::Start { lives: PerSeat([Some(Bytes([1; _])); _]), setup: Bytes([2; _]) },
+        Ruling::Start {
+            lives: PerSeat([Some(Bytes([1; _])); _]),
+            setup: Bytes([2; _]),
+            teams: vec![1, 2],
+        },
         Ruling::Admit(request),
         Ruling::Strike { after: frame, out: seat(6).into() },
         Ruling::Resume { frame, terms: terms() },
         Ruling::Record {
             frame,
             decisions: decisions.collect(),
-            finishers: vec![(seat(5), Seats::first(2))],
+            finishers: vec![Finisher {
+                seat: seat(5),
+                ahead: Seats::first(2),
+                open: seat(6).into(),
+            }],
         },
         Ruling::End(Outcome::Finished { frame, hash, ranking }, tally.clone()),
         Ruling::End(Outcome::Void { cheater: seat(4) }, tally),
@@ -123,7 +132,7 @@ fn parts(context: &mut SigningContext) -> Vec<Part> {
         Message::Polka(polka.clone()),
         Message::Checkpoint(signed(
             context,
-            CheckpointVote { checkpoint: checkpoint(), height: 7 },
+            CheckpointVote { checkpoint: checkpoint(), height: 7, fair: true },
         )),
         Message::Proof(Proof::Inputs(claim.clone(), claim.clone())),
         Message::Endorsement(seat(2), signature),
@@ -132,7 +141,8 @@ fn parts(context: &mut SigningContext) -> Vec<Part> {
     let ballots = rulings.into_iter().map(Ballot::Precommit).chain([Ballot::GiveUp]);
     messages.extend(ballots.map(|ballot| Message::Vote(signed(context, vote(ballot)))));
     let (piece, print) = (PieceId { level: 1, index: 2 }, Bytes([1, 2]));
-    let offer = Certificate { body: checkpoint(), signatures: vec![(seat(2), (3, signature))] };
+    let offer =
+        Certificate { body: checkpoint(), signatures: vec![(seat(2), (3, true, signature))] };
     let mut parts = vec![
         Part::Inputs(claim.clone()),
         Part::Same(seat(1), frame, Bytes([2; _])),

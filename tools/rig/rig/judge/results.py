@@ -91,7 +91,7 @@ def coasted_over(r, seat):
     if quits[0]["t"] > r.first_settled.get(crossed, r.ended) + S:
         return False
     rulings = (entry["body"]["ballot"]["precommit"] for entry in next(iter(r.results.values()))["log"])
-    return not any(seat == kept for it in rulings if "record" in it for kept, _ in it["record"]["finishers"])
+    return not any(seat == kept["seat"] for it in rulings if "record" in it for kept in it["record"]["finishers"])
 
 
 def check_against_the_race(r):

@@ -1,4 +1,4 @@
-use skidline_protocol::wire::{Ballot, Certificate, Decision, Vote};
+use skidline_protocol::wire::{Ballot, Certificate, Decision, Finisher, Vote};
 use skidline_sync::{Change, Why};
 
 use super::*;
@@ -38,7 +38,11 @@ fn gone(race: &[Did]) -> (Vec<Seat>, Finishers) {
         let frame = Frame(seat.index() as i32);
         let decisions = vec![Decision { seat, change: Change::Remove, frame, why: Why::Left }];
         let no_later = seats.filter(|it| did(it).crossed() <= did(seat).crossed());
-        let finishers = matches!(did(seat), Leave { .. }).then_some((seat, no_later));
+        let finishers = matches!(did(seat), Leave { .. }).then_some(Finisher {
+            seat,
+            ahead: Seats::NONE,
+            open: no_later,
+        });
         let ruling = Ruling::Record { frame, decisions, finishers: Vec::from_iter(finishers) };
         let body = Vote { height: 0, round: 0, ballot: Ballot::Precommit(ruling) };
         Certificate { body, signatures: Vec::new() }

@@ -164,3 +164,32 @@ fn a_racer_is_proved_only_by_its_own_signature_since_the_start() {
     assert_eq!(racers(&field, vec![one.clone(), again]), unproved);
     assert_eq!(racers(&Field::lobby(), vec![one]), unproved);
 }
+
+#[test]
+fn it_has_standings_only_if_a_quorum_called_them_fair() {
+    let (field, body) = (Field::after(&[]), stood(120, ORDER));
+    let has_standings = |fair: &str| {
+        let vote = |by: Seat| {
+            let fair = seats(fair).contains(by);
+            field.sign(by.index(), CheckpointVote { checkpoint: body, height: 1, fair })
+        };
+        let certificate = CheckpointCertificate::of(body, Seats::ALL.iter().map(vote));
+        let proved = verified(&signed(&field, Some(certificate.clone()), None)).unwrap();
+        assert_eq!(proved.certifiers, Seats::ALL);
+        let mut forged = certificate;
+        forged.signatures[7].1.1 = true;
+        assert!(verified(&signed(&field, Some(forged), None)).is_err());
+        proved.standings.is_some()
+    };
+    assert_eq!(["", "0123", "01234"].map(has_standings), [false, false, true]);
+}
+
+#[test]
+fn whoever_passes_it_on_cannot_swap_an_input_for_another_of_the_same_seat() {
+    let field = Field::after(&[]);
+    let [late, early] = [730, 130].map(|last| vec![field.claim(1, last, &[(1, 1)])]);
+    let record = Abandonment::sign(account(0), &key(seat(0)), &field.log, None, None, late);
+    assert!(verified(&record).is_ok());
+    let swapped = Abandonment { claims: early, ..record };
+    assert_eq!(verified(&swapped), Err(InvalidAbandonment::OtherText));
+}

@@ -1,13 +1,16 @@
 //! Results that a quorum really signed, and that still must not pass. The lab has the forged ones.
 
 use crate::fixture::*;
-use crate::protocol::result::final_ranking;
+use crate::protocol::result::{final_ranking, finisher};
 use crate::protocol::roll::Roll;
 use crate::{BadRanking, Details, InvalidResult, RaceResult, Seats, Standings, Statement};
 
 fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult {
-    let Field { log, context } = Field::after(rulings);
-    let statement = Statement::of(&log, context.roster()).map_or(String::new(), |it| it.text());
+    endorsed(&Field::after(rulings), proof, signers)
+}
+
+fn endorsed(Field { log, context }: &Field, proof: Option<Proof>, signers: &str) -> RaceResult {
+    let statement = Statement::of(log, context.roster()).map_or(String::new(), |it| it.text());
     let signatures = seats(signers).iter().map(|by| (by, key(by).sign(statement.as_bytes())));
     RaceResult {
         signatures: signatures.collect(),
@@ -72,24 +75,24 @@ fn removed_seats_rank_last_the_earliest_lowest_unless_they_had_finished() {
         let (ranking, _) = final_ranking(by_game, (&field.log, &roll), |_| None);
         Vec::from_iter(ranking.into_iter().map(Seat::index))
     };
-    let removals = [remove(1, 50), remove_finisher(1, 50, "12"), remove_finisher(1, 50, "1")];
+    let removals = [remove(1, 50), remove_finisher(1, 50, "", "2"), remove_finisher(1, 50, "", "")];
     assert_eq!(removals.map(ranking), [[2, 0, 1], [2, 1, 0], [1, 2, 0]]);
 }
 
-fn remove_finisher(of: usize, frame: i32, no_later: &str) -> Ruling {
+fn remove_finisher(of: usize, frame: i32, ahead: &str, open: &str) -> Ruling {
     let Ruling::Record { frame, decisions, .. } = remove(of, frame) else { unreachable!() };
-    Ruling::Record { frame, decisions, finishers: vec![(seat(of), seats(no_later))] }
+    let finisher = Finisher { seat: seat(of), ahead: seats(ahead), open: seats(open) };
+    Ruling::Record { frame, decisions, finishers: vec![finisher] }
 }
 
 #[test]
 fn the_last_member_cannot_move_those_who_have_gone() {
     // Seat 0 won and left, seats 1 to 6 gave up in turn, and seat 7 signs alone.
-    let mut rulings = vec![remove_finisher(0, 10, "0")];
+    let mut rulings = vec![remove_finisher(0, 10, "", "")];
     rulings.extend((1..7).map(|of| remove(of, 20 + of as i32)));
     let why = |more: &[Ruling], ranking: [usize; 8], tied| {
         let Ruling::End(outcome, _) = finished(&ranking) else { unreachable!() };
-        let details = Details { tied: seats(tied), ..Details::default() };
-        let end = Ruling::End(outcome, Tally { details, ..Tally::default() });
+        let end = Ruling::End(outcome, Tally { tied: seats(tied), ..Tally::default() });
         rejection(&result(&[&rulings[..], more, &[end]].concat(), None, "7"))
     };
     let (fair, moved) = ([0, 7, 6, 5, 4, 3, 2, 1], Some(InvalidResult::MovedSeat));
@@ -97,7 +100,7 @@ fn the_last_member_cannot_move_those_who_have_gone() {
     assert_eq!([why(&[], fair, "7"), why(&[], fair, "5")], [moved.clone(), moved.clone()]);
     assert_eq!(why(&[], [0, 7, 1, 2, 3, 4, 5, 6], ""), moved);
     assert_eq!(why(&[], [7, 0, 6, 5, 4, 3, 2, 1], ""), moved);
-    assert_eq!(why(&[remove_finisher(0, 90, "07")], [7, 0, 6, 5, 4, 3, 2, 1], ""), moved);
+    assert_eq!(why(&[remove_finisher(0, 90, "7", "")], [7, 0, 6, 5, 4, 3, 2, 1], ""), moved);
 }
 
 #[test]
@@ -127,9 +130,23 @@ fn what_was_charged_and_how_a_void_race_stood_are_proved_and_cannot_be_changed()
     }
 }
 
-fn finished_with(details: Details) -> RaceResult {
+fn finished_with(Details { tied, teams, payload }: Details) -> RaceResult {
     let Ruling::End(outcome, tally) = finished(&[7, 6, 5, 4, 3, 2, 1, 0]) else { unreachable!() };
-    result(&[Ruling::End(outcome, Tally { details, ..tally })], None, "01234")
+    in_teams(teams, Ruling::End(outcome, Tally { tied, payload, ..tally }), |_| None)
+}
+
+fn in_teams(teams: Vec<u8>, end: Ruling, proof: fn(&Field) -> Option<Proof>) -> RaceResult {
+    let (mut field, lives) = (Field::lobby(), PerSeat::from_fn(|seat| Some(life(seat))));
+    field.rule(Ruling::Start { lives, setup: Hash::default(), teams });
+    field.rule(end);
+    endorsed(&field, proof(&field), "01234")
+}
+
+#[test]
+fn a_void_has_the_teams_of_the_start() {
+    let void = |teams| in_teams(teams, void(1), |field| Some(field.equivocation(1)));
+    assert_eq!(void(vec![3; 8]).verify(&roster("field")).unwrap().teams, [3; 8]);
+    assert_eq!(rejection(&void(vec![3])), Some(InvalidResult::BadDetails(BadRanking::Teams(1))));
 }
 
 #[test]
@@ -161,13 +178,12 @@ fn details_that_no_race_can_have_do_not_pass_though_a_quorum_signed_them() {
 
 #[test]
 fn the_ruling_with_the_most_details_fits_a_datagram() {
-    let (teams, payload) = (vec![255; 8], vec![255; Details::MAX_PAYLOAD]);
+    let (tied, payload) = (seats("0"), vec![255; Details::MAX_PAYLOAD]);
     let Ruling::End(outcome, _) = finished(&[7, 6, 5, 4, 3, 2, 1, 0]) else { unreachable!() };
-    let details = Details { tied: seats("0"), teams, payload };
     let (charged, standings) = (PerSeat([u32::MAX; _]), [Some(seat(7)); _]);
     let start = crate::protocol::snapshot::Snapshot::start(vec![0; 1 << 21]).checkpoint;
     let last = crate::protocol::checkpoint::Checkpoint { charged, standings, ..start };
-    let tally = Tally { charged, standings: None, details, last: Some(last.into()) };
+    let tally = Tally { charged, standings: None, tied, payload, last: Some(last.into()) };
     let entry = Field::after(&[]).entry("01234567", Ruling::End(outcome, tally));
     assert!(Packet::default().push(&Part::Ruled(entry.into())));
 }
@@ -214,4 +230,48 @@ fn a_replay_of_settings_that_no_race_can_have_is_rejected_without_a_panic() {
     let result = RaceResult { statement, signatures, log, proof: None, v3: None };
     let files = [Replay::parse(file.as_bytes()).unwrap()];
     assert!(Replayed::check(&roster, &result, &files, |_| Some(Diary::of(10))).is_err());
+}
+
+#[test]
+fn the_last_member_cannot_give_its_own_place_away() {
+    // Seat 7 won and stayed. The rest left after the line, in the order in which they had crossed it.
+    let left = |of| remove_finisher(of, 10 + of as i32, &"7012345"[..=of], "");
+    let why = |more: &[Ruling], ranking: [usize; 8]| {
+        let rulings = (0..7).map(left).chain(more.iter().cloned()).chain([finished(&ranking)]);
+        rejection(&result(&Vec::from_iter(rulings), None, "7"))
+    };
+    assert_eq!(why(&[], [7, 0, 1, 2, 3, 4, 5, 6]), None);
+    assert_eq!(why(&[], [0, 7, 1, 2, 3, 4, 5, 6]), Some(InvalidResult::MovedSeat));
+    let rewritten =
+        Field::after(&Vec::from_iter((0..7).map(left).chain([remove_finisher(7, 90, "0", "")])));
+    let beaten_by = [0, 7].map(|it| rewritten.log.lineup().beaten_by(seat(it)));
+    assert_eq!(beaten_by, [seats("7"), Seats::NONE]);
+}
+
+#[test]
+fn a_finisher_is_behind_those_who_raced_over_the_line_sooner_and_the_finish_orders_the_doubtful() {
+    // Seat 1 crossed while it was out, seat 2 after its return, and seat 4 in the same frame as seat 3.
+    let crossed = PerSeat([10, 11, 12, 13, 13, 14, -1, -1].map(|at| (at > 0).then_some(Frame(at))));
+    let change = |of, change, at| Decision::new(seat(of), change, Frame(at), Why::Late);
+    let (out, back) = (Change::Suspend, Change::Readmit);
+    let decisions = [change(1, out, 5), change(2, out, 5), change(0, out, 11), change(2, back, 12)];
+    let roll = Roll::new(Seats::ALL, Seats::ALL);
+    let place = |gone| finisher(&crossed, (seat(3), Frame(gone)), &roll, &decisions);
+    let expected = Finisher { seat: seat(3), ahead: seats("02"), open: seats("14") };
+    assert_eq!([place(13), place(14)], [None, Some(expected)]);
+}
+
+#[test]
+fn the_ranking_keeps_a_finishers_place_whatever_the_game_says() {
+    let field = Field::after(&[remove_finisher(1, 50, "0", "2")]);
+    let roll = Roll::new(Seats::ALL, Seats::ALL);
+    let places = |by_game: [usize; 4], tied| {
+        let details = Details { tied: seats(tied), ..Details::default() };
+        let by_game = (&by_game.map(seat)[..], &details);
+        let (ranking, details) = final_ranking(by_game, (&field.log, &roll), |_| None);
+        details.places(&ranking)
+    };
+    assert_eq!(places([3, 1, 0, 2], ""), [1, 2, 4, 3]);
+    assert_eq!(places([0, 2, 1, 3], "1"), [1, 2, 2, 4]);
+    assert_eq!(places([0, 2, 1, 3], "123"), [1, 3, 1, 4]);
 }

@@ -22,9 +22,9 @@ fn a_ruling_is_padded_once_any_of_its_lists_is_longer_than_a_race_can_need() {
         ..Tally::default()
     };
     let detailed = |teams, payload| {
-        let details =
-            crate::Details { teams: vec![0; teams], payload: vec![0; payload], tied: Seats::NONE };
-        Ruling::End(finished(8), Tally { details, ..Tally::default() }).is_padded()
+        let start = Ruling::Start { lives: PerSeat::default(), setup: hash, teams: vec![0; teams] };
+        let tally = Tally { payload: vec![0; payload], ..Tally::default() };
+        start.is_padded() || Ruling::End(finished(8), tally).is_padded()
     };
     assert_eq!([detailed(8, 256), detailed(9, 0), detailed(0, 257)], [false, true, true]);
     let lengths = [

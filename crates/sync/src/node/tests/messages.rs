@@ -13,7 +13,12 @@ fn each_kind(rig: &Rig, by: usize, forge: bool) -> [Message; 5] {
         Message::Vote(sign(rig, by, forge, rig.field.vote(Ballot::GiveUp))),
         Message::Complaint(sign(rig, by, forge, complaint(6, 0))),
         Message::Halt(sign(rig, by, forge, Halt { turn: 0, after: Frame(9) })),
-        Message::Checkpoint(sign(rig, by, forge, CheckpointVote { checkpoint, height })),
+        Message::Checkpoint(sign(
+            rig,
+            by,
+            forge,
+            CheckpointVote { checkpoint, height, fair: true },
+        )),
     ]
 }
 

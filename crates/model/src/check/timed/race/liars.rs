@@ -261,7 +261,7 @@ impl Race {
             };
             for by in self.cast.liars {
                 lies.extend(votes.iter().map(|&checkpoint| {
-                    Word::Checkpoint(by, CheckpointVote { checkpoint, height })
+                    Word::Checkpoint(by, CheckpointVote { checkpoint, height, fair: true })
                 }));
             }
         }

@@ -126,7 +126,7 @@ fn two_starts_name_a_voter_only_if_the_roster_has_its_first_life() {
 #[test]
 fn a_race_that_honest_seats_ran_twice_names_nobody() {
     let again = PerSeat::from_fn(|seat| Some(Bytes([100 + u8::from(seat); _])));
-    let again = Ruling::Start { lives: again, setup: Hash::default() };
+    let again = Ruling::Start { lives: again, setup: Hash::default(), teams: Vec::new() };
     let a = Side::started().rule(won_by(0), 0, "01234").endorsed("01234");
     let b = Side(Field::lobby()).rule(again, 0, "01234567").rule(won_by(7), 0, "01234");
     assert_eq!(named(&a, &b.endorsed("01234")), Some([Seats::NONE; 2]));
