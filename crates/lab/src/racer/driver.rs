@@ -25,6 +25,9 @@ pub(super) enum Brief {
     Feed(Feed, (Frame, Seats)),
     /// A fault of the game's has gone on or off.
     Fault(FaultKind, bool),
+    Glitch {
+        repeats: bool,
+    },
     ClockJump(Duration),
 }
 
@@ -171,8 +174,8 @@ impl<M: Machine> Driver<M> {
                 Brief::Fault(FaultKind::Hitch, on) => {
                     self.hitches = self.hitches.saturating_add_signed(if on { 1 } else { -1 })
                 }
-                Brief::Fault(FaultKind::Diverge, on) => self.simulation.game_mut().diverge(on),
-                Brief::Fault(_glitch, _) => self.simulation.game_mut().glitch(),
+                Brief::Fault(_diverge, on) => self.simulation.game_mut().diverge(on),
+                Brief::Glitch { repeats } => self.simulation.game_mut().glitch(repeats),
                 Brief::ClockJump(forward) => self.clock.jump(forward),
             }
         }

@@ -43,6 +43,8 @@ pub(super) struct Recorder<M> {
 struct Glitch {
     bit: u64,
     frame: Option<Frame>,
+    /// It stays with its frame once that is settled.
+    repeats: bool,
 }
 
 impl<M: Machine> Recorder<M> {
@@ -67,8 +69,8 @@ impl<M: Machine> Recorder<M> {
         }
     }
 
-    pub fn glitch(&mut self) {
-        self.glitches.push(Glitch { bit: self.glitch_dice.random(), frame: None });
+    pub fn glitch(&mut self, repeats: bool) {
+        self.glitches.push(Glitch { bit: self.glitch_dice.random(), frame: None, repeats });
     }
 
     pub fn diverge(&mut self, on: bool) {
@@ -168,7 +170,7 @@ impl<M: Machine> Game for Recorder<M> {
         if self.keeps_checkpoints && frame.0 > 0 && frame.0 % self.checkpoint_interval == 0 {
             self.checkpoint = Some((frame, self.saved.clone()));
         }
-        self.glitches.retain(|glitch| glitch.frame != Some(frame));
+        self.glitches.retain(|glitch| glitch.repeats || glitch.frame != Some(frame));
         self.finished |= self.game.ranking(state).is_some();
     }
 
@@ -176,7 +178,10 @@ impl<M: Machine> Game for Recorder<M> {
         if let Event::Loaded { snapshot, why } = event {
             self.record(Entry::Load { snapshot, why });
             self.newest = snapshot.frame;
-            self.glitches.iter_mut().for_each(|glitch| glitch.frame = None);
+            self.glitches
+                .iter_mut()
+                .filter(|it| !it.repeats)
+                .for_each(|glitch| glitch.frame = None);
         }
         if let Event::Dropped { frame, seats } = event {
             self.dropped = seats;

@@ -20,6 +20,27 @@ fn a_one_off_glitch_is_repaired() {
 }
 
 #[test]
+fn one_wrong_frame_that_repeats_is_repaired_whatever_the_size_of_the_state() {
+    for state_bytes in [0, 40_000, 250_000] {
+        let mut plan = plan(11, "{ at_s = 2.5, kind = 'glitch', seats = [3], repeats = true }");
+        plan.scenario.game.state_bytes = state_bytes;
+        let race = Race::run(&plan);
+        assert_eq!(race.changes(0, 3), [], "{state_bytes} bytes");
+        race.all_raced_on();
+    }
+}
+
+#[test]
+fn a_fetch_that_is_too_slow_does_not_put_off_the_removal_of_a_divergent_peer() {
+    let mut plan = plan(11, "{ at_s = 2.5, kind = 'diverge', seats = [3] }");
+    plan.scenario.game.state_bytes = 1 << 20;
+    plan.scenario.network.downlink_kbit = 1000;
+    let (_, removal) = Race::run(&plan).rulings(0, 3)[0];
+    assert_eq!((removal.kind, removal.why), (Change::Remove, Some(Why::Divergent)));
+    assert!(removal.frame <= Frame(240 + 2 * 120), "{removal:?}");
+}
+
+#[test]
 fn a_glitch_after_the_last_checkpoint_is_repaired_before_the_result() {
     let race = race(5, "{ at_s = 4.3, kind = 'glitch', seats = [3] }");
     assert_eq!(race.loads(3).len(), 1);

@@ -14,7 +14,7 @@ pub struct Divergence {
     /// What this peer had.
     pub own: Vec<u8>,
     /// What the quorum had. `None` if this peer never came by it: its race ended first, or the state
-    /// is over 32 KiB, so that it played those frames again instead of fetching, and was wrong again.
+    /// was too big for its line to fetch within about three seconds.
     pub certified: Option<Vec<u8>>,
 }
 

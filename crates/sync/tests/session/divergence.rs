@@ -34,7 +34,8 @@ fn both_states_are_of_one_frame_whether_fetched_or_played_again() {
 }
 
 #[test]
-fn a_big_state_that_is_wrong_again_is_reported_alone() {
-    let (_, divergence) = glitched(40_000, u32::MAX);
-    assert_eq!((divergence.frame, divergence.certified.is_some()), (Frame(240), false));
+fn a_big_state_that_is_wrong_again_is_fetched() {
+    let (table, divergence) = glitched(40_000, u32::MAX);
+    assert_eq!((divergence.frame, divergence.certified.is_some()), (Frame(240), true));
+    assert!(table.statement(0..4).removed.is_empty());
 }
