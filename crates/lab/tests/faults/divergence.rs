@@ -34,7 +34,7 @@ fn one_wrong_frame_that_repeats_is_repaired_whatever_the_size_of_the_state() {
 fn a_fetch_that_is_too_slow_does_not_put_off_the_removal_of_a_divergent_peer() {
     let mut plan = plan(11, "{ at_s = 2.5, kind = 'diverge', seats = [3] }");
     plan.scenario.game.state_bytes = 1 << 20;
-    plan.scenario.network.downlink_kbit = 1000;
+    plan.scenario.network.downlink_kbit = 1000.0;
     let (_, removal) = Race::run(&plan).rulings(0, 3)[0];
     assert_eq!((removal.kind, removal.why), (Change::Remove, Some(Why::Divergent)));
     assert!(removal.frame <= Frame(240 + 2 * 120), "{removal:?}");

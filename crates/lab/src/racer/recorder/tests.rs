@@ -48,7 +48,7 @@ fn a_glitch_survives_a_rollback_and_is_over_once_settled() {
     };
     let sound = bytes(&stepped(&mut self::recorder(), &start, &[0, 1]));
     stepped(&mut recorder, &start, &[0]);
-    recorder.glitch();
+    recorder.glitch(false);
     let spoiled = stepped(&mut recorder, &start, &[0, 1]);
     assert_ne!(bytes(&spoiled), sound);
     assert_eq!(bytes(&stepped(&mut recorder, &start, &[0, 1])), bytes(&spoiled));
