@@ -26,7 +26,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use skidline_kart::Skidline;
-use skidline_workbench::{check, report, run, search, sim, verify};
+use skidline_workbench::{check, population, report, run, search, sim, verify};
 
 /// Peer-to-peer kart races with no server, and the tools to prove that they are fair.
 ///
@@ -53,6 +53,8 @@ enum Command {
     Sim(run::RunArgs),
     /// Draws random networks, faults and lies, and holds each simulated race to every promise.
     Search(search::SearchArgs),
+    /// Simulates honest players on real lines, and says what lag, stall and freezes they meet.
+    Population(population::PopulationArgs),
     /// Runs one peer, with a bot at the button. Ctrl-C leaves the race politely, and a second ends it at once.
     Peer(peer::PeerArgs),
     /// Runs many races across several hosts, with one seat of every race on each.
@@ -94,6 +96,7 @@ fn main() -> ExitCode {
         Command::Race(args) => race::race(args),
         Command::Sim(args) => sim::sim::<Skidline>(args),
         Command::Search(args) => search::search::<Skidline>(args),
+        Command::Population(args) => population::population::<Skidline>(args),
         Command::Peer(args) => peer::by_hand(args),
         Command::Fleet(step) => fleet::fleet(step),
         Command::Check(args) => check::check::<Skidline>(args),

@@ -1,5 +1,7 @@
 //! What one race felt like and what it cost. `docs/formats.md` defines each figure.
 
+mod display;
+mod felt;
 #[cfg(test)]
 mod tests;
 
@@ -7,12 +9,14 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 
 use serde::Serialize;
-use skidline_sync::{Change, FRAMES_PER_SECOND, Frame, Schedule, Seat};
+use skidline_sync::{Change, FRAMES_PER_SECOND, Frame, PerSeat, Schedule, Seat};
 
 use crate::evidence::{Evidence, Life, TWO_SECONDS};
 use crate::record::FaultLine;
 use crate::scenario::FaultKind;
 use crate::trace::Entry;
+use display::Display;
+pub use felt::Felt;
 
 /// One frame, in microseconds.
 const T: f64 = 1e6 / FRAMES_PER_SECOND as f64;
@@ -42,6 +46,11 @@ pub enum Figure {
     /// These two are of the worst honest seat, whether a fault names it or not.
     OutPercent,
     UndoneFrames,
+    /// These two are of the worst honest seat that a fault names, where there is one.
+    FaultedStallPercent,
+    FaultedLagFrames,
+    /// The median lag since its last return, of the worst honest seat that was put out and came back.
+    ReturnedLagFrames,
     UploadKbit,
     ResultWaitMs,
     /// Of the seats that a fault put out, not of the steady ones.
@@ -76,6 +85,9 @@ impl Figure {
             Figure::PoorLineLagFrames => "lag, poor line",
             Figure::OutPercent => "out %",
             Figure::UndoneFrames => "undone frames",
+            Figure::FaultedStallPercent => "stall %, faulted",
+            Figure::FaultedLagFrames => "lag, faulted",
+            Figure::ReturnedLagFrames => "lag, returned",
             Figure::UploadKbit => "upload kbit/s",
             Figure::ResultWaitMs => "result wait ms",
             Figure::RejoinMs => "rejoin ms",
@@ -103,6 +115,8 @@ pub struct Figures {
     /// The race's input delay, which is the lag that it is meant to have.
     pub input_delay: u8,
     pub lags: Vec<Lag>,
+    /// Of each honest seat.
+    pub felt: PerSeat<Option<Felt>>,
     /// The pace of the fastest steady seat.
     pub top_pace: f64,
     /// The CPU of the average steady seat, in percent of one core.
@@ -138,7 +152,7 @@ impl Figures {
         let good_lines = race.scenario.map_or(race.steady(), |scenario| scenario.on_good_lines());
         for life in race.steady().iter().filter_map(|seat| race.lives[seat].first()) {
             let on_good_line = good_lines.contains(life.seat);
-            for (figure, value) in measure(life) {
+            for (figure, value) in measure(life, Display::of(race, life.seat)) {
                 figures.note(figure, value);
                 match (figure, on_good_line) {
                     (Figure::StallPercent, false) => {
@@ -177,6 +191,7 @@ impl Figures {
             out_percent(race, seat).into_iter().for_each(|it| figures.note(Figure::OutPercent, it));
             let most = race.undone(seat).map(|undone| undone.shown).max().unwrap_or(0);
             figures.note(Figure::UndoneFrames, most as f64);
+            figures.note_felt(race, seat);
         }
         figures
     }
@@ -222,6 +237,18 @@ impl Figures {
         }
     }
 
+    fn note_felt(&mut self, race: &Evidence, seat: Seat) {
+        self.felt[seat] = Felt::of(race, seat);
+        let Some(felt) = self.felt[seat] else { return };
+        if !race.steady().contains(seat) {
+            self.note(Figure::FaultedStallPercent, felt.stall_percent);
+            self.note(Figure::FaultedLagFrames, felt.lag_frames);
+        }
+        if let Some(lag) = felt.returned_lag_frames {
+            self.note(Figure::ReturnedLagFrames, lag);
+        }
+    }
+
     fn note_rejoins(&mut self, race: &Evidence) {
         use FaultKind::{Cut, Delay, Hitch, Kill, Pause, Transfer};
         let Some(honest) = race.scenario.map(|scenario| scenario.honest()) else { return };
@@ -245,26 +272,26 @@ impl Figures {
 }
 
 /// The figures of one steady seat.
-fn measure(life: &Life) -> Vec<(Figure, f64)> {
+fn measure(life: &Life, display: Display) -> Vec<(Figure, f64)> {
     let shows: Vec<_> = life.shows().collect();
     let [(first_t, first), .., (last_t, last)] = shows[..] else { return Vec::new() };
     let us = last_t.saturating_sub(first_t).max(1) as f64;
     let frames = f64::from((last - first).max(1));
     let gaps = || shows.windows(2).map(|pair| pair[1].0.saturating_sub(pair[0].0) as f64);
-    let missed: f64 = gaps().map(|gap| ((gap / T).round() - 1.0).max(0.0)).sum();
-    let skipped = shows.windows(2).map(|pair| f64::from((pair[1].1 - 1 - pair[0].1).max(0)));
+    let missed: f64 = gaps().map(|gap| display.missed(gap)).sum();
+    let skipped = shows.windows(2).map(|pair| display.skipped(pair[1].1 - pair[0].1));
     let work_us = life.entries().filter_map(|entry| match entry {
         Entry::Show { work_us, .. } => Some(*work_us),
         _ => None,
     });
     let mut figures = vec![
-        (Figure::StallPercent, 100.0 * missed / (us / T)),
+        (Figure::StallPercent, 100.0 * missed / us),
         (Figure::FreezeMs, gaps().fold(0.0, f64::max) / 1e3),
         (Figure::Pace, frames / us * 1e6),
         (Figure::SkipPercent, 100.0 * skipped.sum::<f64>() / frames),
         (Figure::WorkMs, work_us.max().unwrap_or(0) as f64 / 1e3),
     ];
-    let lags = sorted_lags(life, &shows);
+    let lags = sorted_lags(life, |_| true);
     for (figure, share) in [(Figure::LagMedianFrames, 0.5), (Figure::LagP99Frames, 0.99)] {
         figures.extend(lags.get(rank(lags.len(), share)).map(|&lag| (figure, lag as f64 / T)));
     }
@@ -284,11 +311,12 @@ pub(crate) fn rank(count: usize, share: f64) -> usize {
     ((count as f64 * share).ceil() as usize).saturating_sub(1)
 }
 
-/// In microseconds, for each input from the first `show` on that was ever shown.
-fn sorted_lags(life: &Life, shows: &[(u64, Frame)]) -> Vec<u64> {
+/// In microseconds, for each input of the `wanted` frames, from the first `show` on, that was ever shown.
+fn sorted_lags(life: &Life, wanted: impl Fn(Frame) -> bool) -> Vec<u64> {
+    let shows: Vec<_> = life.shows().collect();
     let lag = |(t, frame, _): (u64, Frame, bool)| {
         let (shown_t, _) = shows.get(shows.partition_point(|&(_, shown)| shown < frame))?;
-        (t >= shows[0].0).then(|| shown_t.saturating_sub(t))
+        (t >= shows[0].0 && wanted(frame)).then(|| shown_t.saturating_sub(t))
     };
     let mut lags: Vec<_> = life.inputs().filter_map(lag).collect();
     lags.sort_unstable();

@@ -3,7 +3,8 @@
 //! A [`scenario`] and a [`seed`] make a [`plan`]. The [`sim`]ulator, or the command's launcher, runs a
 //! [`racer`] in each seat, through the [`network`] and by the [`timetable`]. That leaves a [`record`] with a
 //! [`trace`] for each seat. Its [`check`] and its [`figures`] are its [`report`], which [`page`] draws.
-//! The [`search`] draws scenarios at random. The [`game`] is the karts, unless the plan is given another.
+//! The [`search`] draws scenarios at random, and the [`population`] as real players have them.
+//! The [`game`] is the karts, unless the plan is given another.
 
 pub mod check;
 mod evidence;
@@ -15,6 +16,7 @@ mod liar;
 pub mod network;
 pub mod page;
 pub mod plan;
+pub mod population;
 pub mod racer;
 pub mod record;
 pub mod report;

@@ -5,6 +5,7 @@
 
 // A module for each command.
 pub mod check;
+pub mod population;
 pub mod replay;
 pub mod report;
 pub mod search;
@@ -28,6 +29,8 @@ enum Command {
     Sim(run::RunArgs),
     /// Draws random networks, faults and lies, and holds each simulated race to every promise.
     Search(search::SearchArgs),
+    /// Simulates honest players on real lines, and says what lag, stall and freezes they meet.
+    Population(population::PopulationArgs),
     /// Holds recorded traces against every promise.
     Check(check::CheckArgs),
     /// Draws recorded races as one HTML page: verdicts, figures, and why each player froze.
@@ -44,6 +47,7 @@ pub fn main<G: Playable>() -> ExitCode {
     skidline_terminal::exit_status(match Command::parse() {
         Command::Sim(args) => sim::sim::<G>(args),
         Command::Search(args) => search::search::<G>(args),
+        Command::Population(args) => population::population::<G>(args),
         Command::Check(args) => check::check::<G>(args),
         Command::Report(args) => report::report::<G>(args),
         Command::Verify(args) => verify::verify(args),

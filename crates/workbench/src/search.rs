@@ -131,7 +131,12 @@ fn announce(out: Option<&Path>, race: usize, plan: &Plan, broken: &str) -> Resul
 }
 
 /// Writes a scenario file, with the seed and any `remarks` as comments at its top.
-fn save(out: &Path, race: usize, plan: &Plan, remarks: &str) -> Result<PathBuf, BadFile> {
+pub(crate) fn save(
+    out: &Path,
+    race: usize,
+    plan: &Plan,
+    remarks: &str,
+) -> Result<PathBuf, BadFile> {
     let path = out.join(race_name(race) + ".toml");
     let remarks: String = remarks.lines().map(|line| format!("# {line}\n")).collect();
     let text = format!("# seed {}\n{remarks}{}", plan.seed.0, plan.scenario.to_toml());

@@ -148,3 +148,32 @@ fn only_a_seat_that_is_not_on_a_good_line_may_lag_by_up_to_twenty_frames() {
     }
     assert_eq!(lagging(&far(113), 7).stall_caveat(), Some("median lag is over 6.5"));
 }
+
+#[test]
+fn a_perfect_network_has_no_stall_and_no_skip_on_any_display() {
+    for hz in [30.0, 50.0, 59.94, 60.0, 75.0, 90.0, 144.0] {
+        let (display, period) = (Display::at(hz), 1e6 / hz);
+        let mut shown =
+            Vec::from_iter((0..600).map(|nth| (nth, (f64::from(nth) * period / T + 0.1) as i32)));
+        shown.dedup_by_key(|it| it.1);
+        let gaps = shown.windows(2).map(|it| (f64::from(it[1].0 - it[0].0), it[1].1 - it[0].1));
+        for (refreshes, advanced) in gaps {
+            assert_eq!((display.missed(refreshes * period), display.skipped(advanced)), (0.0, 0.0));
+        }
+        // A freeze of 200 ms still counts in full, but for the wait that any frame has.
+        assert!((display.missed(200e3) - 200e3 + period.max(T)).abs() < 300.0, "{hz} Hz");
+    }
+}
+
+#[test]
+fn a_seat_that_a_fault_names_has_figures_of_its_own() {
+    let race = Fixture::new("kind='kill', seats=[3], at_s=5.0, for_s=9.5", &[(3, 306, Some(930))]);
+    let missing = |entry: &Entry| matches!(entry, Entry::Show { frame: Frame(1000..=1002), .. });
+    let figures = race.without(3, missing).figures();
+    let felt = figures.felt[seat(3)].unwrap();
+    assert_eq!((felt.lost_inputs, felt.was_put_out), (930 - 306, true));
+    near(felt.freeze_ms, 66.667);
+    near(figures[Figure::StallPercent], 0.0);
+    assert!(figures[Figure::FaultedStallPercent] > 0.1);
+    near(figures[Figure::ReturnedLagFrames], 6.0);
+}

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::record::BadFile;
+
 /// A file in which each line is a millisecond at which [`Recording::BYTES`] may leave a queue.
 ///
 /// Parsing a scenario gives only the name, so a race can be checked without the file.
@@ -19,6 +21,17 @@ pub struct Recording {
 impl Recording {
     /// What one line lets through.
     pub const BYTES: u64 = 1504;
+
+    pub(crate) fn made_up(file: String, chances_ms: Arc<[u32]>) -> Recording {
+        Recording { file, chances_ms: Some(chances_ms) }
+    }
+
+    /// Saves it for the scenarios in `folder`.
+    pub fn write(&self, folder: &Path) -> Result<(), BadFile> {
+        let path = folder.join(&self.file);
+        let text: String = self.chances_ms().iter().map(|ms| format!("{ms}\n")).collect();
+        std::fs::write(&path, text).map_err(|error| BadFile::new(&path, error))
+    }
 
     /// Its lines, in order. The last is above 0, and is the time after which they repeat.
     pub(crate) fn chances_ms(&self) -> Arc<[u32]> {

@@ -1,0 +1,83 @@
+//! `skidline population`: what honest players on real lines meet, in the simulator.
+
+use std::fs;
+use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use skidline_lab::population::{Population, Scores};
+use skidline_lab::record::BadFile;
+use skidline_lab::report::Report;
+use skidline_lab::seed::Seed;
+use skidline_lab::sim::run_many;
+use skidline_terminal::say;
+
+use crate::Playable;
+use crate::search::save;
+
+#[derive(clap::Args)]
+pub struct PopulationArgs {
+    /// How many races.
+    #[arg(long, value_name = "N", default_value = "800")]
+    races: NonZeroUsize,
+    /// The seed of everything random.
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    seed: u64,
+    /// About how long each race lasts.
+    #[arg(long, default_value_t = 60.0, value_parser = |text: &str| within(text, 5.0..=600.0))]
+    seconds: f64,
+    /// Multiplies the chance of every quit, crash, outage and so on.
+    #[arg(long, value_name = "TIMES", default_value_t = 1.0)]
+    #[arg(value_parser = |text: &str| within(text, 0.0..=20.0))]
+    mishaps: f64,
+    /// Fails if a figure of the table is over this, such as wired.lag=7.
+    #[arg(long = "at-most", value_name = "GROUP.FIGURE=VALUE", value_parser = limit)]
+    limits: Vec<(String, f64)>,
+    /// The folder to leave every race's scenario in, for `sim` or `race`.
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+fn within(text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| range.contains(number));
+    number.ok_or_else(|| format!("it must be from {} to {}", range.start(), range.end()))
+}
+
+fn limit(text: &str) -> Result<(String, f64), String> {
+    let (name, most) = text.split_once('=').ok_or("it must be like wired.lag=7")?;
+    Ok((name.into(), within(most, 0.0..=1e6)?))
+}
+
+pub fn population<G: Playable>(args: PopulationArgs) -> Result<ExitCode> {
+    let (population, races) =
+        (Population::new(Seed(args.seed), args.seconds, args.mishaps), args.races.get());
+    let plan_of = |race| population.draw(race).plan.playing::<G>();
+    if let Some(out) = &args.out {
+        fs::create_dir_all(out).map_err(|error| BadFile::new(out, error))?;
+        population.mobile_links.iter().flatten().try_for_each(|link| link.write(out))?;
+        (0..races).try_for_each(|race| save(out, race, &plan_of(race), "").map(drop))?;
+    }
+    let (mut scores, mut has_failed) = (Scores::default(), false);
+    run_many(races, plan_of, None, |race, report: &Report| {
+        scores.add(&population.draw(race), report);
+        for violation in &report.verdict.violations {
+            say!("race {race} failed: {violation}");
+            has_failed = true;
+        }
+    })?;
+    say!("{scores}");
+    let groups = scores.by_group();
+    for (name, most) in &args.limits {
+        let value = name.split_once('.').and_then(|(group, figure)| {
+            groups.get(group)?.figures().into_iter().find(|it| it.0 == figure)
+        });
+        let (_, value) = value.with_context(|| format!("--at-most: the table has no {name}"))?;
+        if value > *most {
+            say!("{name} is {value:.2}, over its limit of {most}");
+            has_failed = true;
+        }
+    }
+    Ok(if has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
