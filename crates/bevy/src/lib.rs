@@ -2,6 +2,7 @@
 #![deny(missing_docs)]
 
 mod game;
+mod observers;
 mod register;
 mod session;
 mod simulation;

@@ -1,8 +1,10 @@
 //! Saying what the state is made of.
 
 use bevy_app::App;
+use bevy_ecs::observer::IntoObserver;
 use bevy_ecs::prelude::*;
 
+use crate::observers::Lasting;
 use crate::simulation::SharedSimulation;
 use crate::snapshot::Saved;
 
@@ -19,6 +21,10 @@ pub trait RollbackApp {
     /// Lets rollback systems write `M`, and later ones of the same frame read it. The app's systems
     /// get it once, when that frame is final: the way to play a sound.
     fn rollback_message<M: Message + Clone>(&mut self) -> &mut Self;
+
+    /// Adds an observer to the world of the rollback schedules, for the events that their systems trigger.
+    /// It is part of the game, and runs on guesses and again as they do.
+    fn rollback_observer<M>(&mut self, observer: impl IntoObserver<M>) -> &mut Self;
 }
 
 impl RollbackApp for App {
@@ -38,5 +44,11 @@ impl RollbackApp for App {
     fn rollback_message<M: Message + Clone>(&mut self) -> &mut App {
         self.world_mut().get_resource_or_init::<SharedSimulation>().lock().register_message::<M>();
         self.add_message::<M>()
+    }
+
+    fn rollback_observer<M>(&mut self, observer: impl IntoObserver<M>) -> &mut App {
+        let simulation = self.world_mut().get_resource_or_init::<SharedSimulation>().clone();
+        simulation.lock().world.add_observer(observer).insert(Lasting);
+        self
     }
 }

@@ -15,6 +15,7 @@ use bevy_time::Time;
 use serde::{Deserialize, Serialize};
 use skidline_sync::{Details, FRAMES_PER_SECOND, Frame, MAX_SEATS, Seat};
 
+use crate::observers::{AppObservers, Lasting};
 use crate::snapshot::{Announcement, Kind, RollbackId, Saved, Snapshot};
 
 /// Makes the state before frame 0, in an empty world. A process that rejoins runs it too.
@@ -78,6 +79,7 @@ pub struct Simulation {
     /// The state that the world is in. Most frames follow on from it, and need no restoring.
     holds: Weak<Snapshot>,
     newest_first: bool,
+    app_observers: AppObservers,
 }
 
 impl Default for Simulation {
@@ -93,6 +95,7 @@ impl Default for Simulation {
             messages: Vec::new(),
             holds: Weak::new(),
             newest_first: false,
+            app_observers: AppObservers::default(),
         }
     }
 }
@@ -123,6 +126,7 @@ impl Simulation {
 
     /// Moves the rollback schedules here from the app's world, unless an earlier race has.
     pub fn adopt_schedules(&mut self, app: &mut World) {
+        self.app_observers = AppObservers::of(app);
         for label in [RollbackStartup.intern(), RollbackSchedule.intern()] {
             let Some(mut schedule) = app.resource_mut::<Schedules>().remove(label) else {
                 continue;
@@ -139,7 +143,8 @@ impl Simulation {
     }
 
     pub fn start(&mut self) -> Arc<Snapshot> {
-        let mut all = self.world.query_filtered::<Entity, Without<IsResource>>();
+        let mut all =
+            self.world.query_filtered::<Entity, (Without<IsResource>, Without<Lasting>)>();
         for entity in Vec::from_iter(all.iter(&self.world)) {
             let _ = self.world.try_despawn(entity);
         }
@@ -174,6 +179,7 @@ impl Simulation {
         world.insert_resource(RollbackFrame(frame));
         world.insert_resource(NextId(RollbackId { born: frame, nth: 0 }));
         world.run_schedule(schedule);
+        self.app_observers.check(world);
         world.clear_trackers();
         let mut state = Snapshot::capture(world, &self.kinds);
         state.announcements.extend(self.messages.iter().filter_map(|drain| drain(world)));

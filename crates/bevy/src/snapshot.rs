@@ -141,7 +141,12 @@ impl Snapshot {
     }
 
     pub(crate) fn capture(world: &mut World, kinds: &[Kind]) -> Snapshot {
-        let ids = entities(world).into_keys().collect();
+        let ids = Vec::from_iter(entities(world).into_keys());
+        assert!(
+            world.query::<&RollbackId>().iter(world).len() == ids.len(),
+            "a rollback system disabled an entity of the state, which can't be saved or rolled back. \
+             Give it a registered component of your own instead"
+        );
         let parts = kinds.iter().map(|kind| (kind.capture)(world)).collect();
         Snapshot { ids, parts, loaded: false, announcements: Vec::new() }
     }
@@ -181,9 +186,12 @@ impl Snapshot {
     }
 }
 
+/// Every entity of the state. A query would skip those that are disabled.
 fn entities(world: &mut World) -> BTreeMap<RollbackId, Entity> {
-    let mut all = world.query::<(&RollbackId, Entity)>();
-    all.iter(world).map(|(&id, entity)| (id, entity)).collect()
+    let named = world.register_component::<RollbackId>();
+    let archetypes = world.archetypes().iter().filter(|it| it.contains(named));
+    let all = archetypes.flat_map(|it| it.entities()).map(|it| it.id());
+    all.filter_map(|entity| Some((*world.get(entity)?, entity))).collect()
 }
 
 /// Despawns every entity of the state that is not in `kept`, which is sorted.

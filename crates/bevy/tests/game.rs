@@ -1,6 +1,7 @@
 //! An app as a `Game`, with no network: its state comes back whole, and the usual mistakes are found.
 
 use bevy_app::App;
+use bevy_ecs::entity_disabling::Disabled;
 use bevy_ecs::prelude::*;
 use bevy_time::Time;
 use serde::{Deserialize, Serialize};
@@ -115,4 +116,39 @@ fn a_system_that_comes_late_does_not_replace_the_others() {
     let mut app = app();
     check(&mut app).unwrap();
     let _ = check(app.add_systems(RollbackStartup, || {}));
+}
+
+#[derive(Event)]
+struct Scored;
+
+fn score(mut commands: Commands) {
+    commands.trigger(Scored);
+}
+
+#[test]
+fn a_rollback_observer_runs_in_one_race_after_another() {
+    let mut app = app();
+    app.rollback_observer(|_: On<Scored>, mut sum: ResMut<Sum>| sum.0 += 1);
+    app.add_observer(|_: On<Scored>| {}).add_observer(|_: On<Add, Age>| {});
+    app.add_systems(RollbackSchedule, score);
+    assert_eq!(check(&mut app), Ok(Frame(99)));
+    let mut game = RollbackGame::<bool>::new(app.world_mut(), 2);
+    let mut state = game.start();
+    (0..60).for_each(|frame| game.step(&mut state, Frame(frame), &[None; 2]));
+    assert_eq!(state.resource::<Sum>().unwrap().0, 60);
+}
+
+#[test]
+#[should_panic = "an event that only the app observes"]
+fn an_observer_in_the_wrong_world_is_refused() {
+    let _ = check(app().add_observer(|_: On<Scored>| {}).add_systems(RollbackSchedule, score));
+}
+
+#[test]
+#[should_panic = "disabled an entity of the state"]
+fn a_rollback_system_may_not_disable_an_entity() {
+    let disable = |mut commands: Commands, all: Query<Entity, With<Age>>| {
+        all.iter().for_each(|entity| _ = commands.entity(entity).insert(Disabled));
+    };
+    let _ = check(app().add_systems(RollbackSchedule, disable));
 }
