@@ -1,0 +1,12 @@
+# Builds, the quick gate, and the split of the core
+
+**The problem.** `release` had one code unit and thin link-time optimisation, so every change waited minutes for single-threaded work. The only gate was `.ci/run`, of 30 minutes.
+The league and spectators needed the core's unstable `internals` to read a log.
+
+**Profiles.** `release` is now Cargo's default, and `dist` has the old settings, for shipping and for figures. The default members are the three programs, so `cargo build --release` still makes all that `skidline` hands over to.
+With `skidline` alone as the default, `skidline host` and `skidline league` would have stopped working after the documented build.
+
+**The split.** `skidline-protocol` has `base`, `protocol` and `replay` as they were, so no rule moved. `Stats`, `Debt` and `Least` stayed in `sync`: they are a peer's own, and `Stats` can't be built outside its crate.
+About thirty methods that were private to the crate are now public, and hidden from the documentation where a game would see them. What spectators read of a node is `Node::insight`, with no feature.
+
+The test that capped the core at 172 constants is gone. It led to one constant standing for several unrelated waits, and to bare literals.
