@@ -31,6 +31,7 @@ pub use protocol::abandonment::{
     Abandoned, Abandonment, Account, InvalidAbandonment, MalformedAbandonment,
 };
 pub use protocol::packet::MAX_DATAGRAM;
+pub use protocol::particulars::Particulars;
 pub use protocol::result::{
     Conflict, InvalidResult, MalformedResult, Outcome, RaceResult, Standings, Statement,
 };

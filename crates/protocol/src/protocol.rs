@@ -14,6 +14,7 @@ pub mod log;
 pub mod mark;
 pub mod message;
 pub mod packet;
+pub mod particulars;
 pub mod presence;
 pub mod proof;
 pub mod result;
@@ -24,7 +25,6 @@ pub mod signing;
 pub mod snapshot;
 pub mod stream;
 pub mod streams;
-pub mod v3;
 pub mod version;
 
 use std::time::Duration;

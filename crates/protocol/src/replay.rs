@@ -5,12 +5,13 @@
 
 pub mod check;
 mod merged;
-mod v3;
+mod old;
 pub mod writer;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use skidline_frozen::{self as frozen, Version};
 
 use crate::base::game::saved;
 use crate::protocol::log::Log;
@@ -170,7 +171,7 @@ impl<H: DeserializeOwned, C: DeserializeOwned> Lines<H, C> {
 pub struct Replay {
     /// A file is of one version, so one of these is empty.
     live: Lines,
-    v3: v3::Lines,
+    old: Lines<frozen::replay::Header, frozen::run::Claim>,
 }
 
 /// A file that is not a replay at all, or is one of a version that this library can't read.
@@ -199,7 +200,7 @@ impl Replay {
     pub fn parse(file: &[u8]) -> Result<Replay, MalformedReplay> {
         let read = |reader| match reader {
             Reader::Live => Ok(Replay { live: Lines::parse(file)?, ..Replay::default() }),
-            Reader::V3 => Ok(Replay { v3: Lines::parse(file)?, ..Replay::default() }),
+            Reader::Frozen(_) => Ok(Replay { old: Lines::parse(file)?, ..Replay::default() }),
         };
         reader(file).map_err(Problem::Version).and_then(read).map_err(MalformedReplay)
     }
@@ -207,7 +208,7 @@ impl Replay {
     /// Whether both begin in the same race, so that one may be appended to the other.
     pub fn is_same_race(&self, other: &Replay) -> bool {
         self.live.headers.first() == other.live.headers.first()
-            && self.v3.headers.first() == other.v3.headers.first()
+            && self.old.headers.first() == other.old.headers.first()
     }
 }
 
@@ -218,8 +219,10 @@ fn reader(file: &[u8]) -> Result<Reader, UnreadableVersion> {
     let header = lines.next().unwrap_or_default();
     let protocol = header.pointer("/race/conditions/protocol");
     match Reader::of(protocol.and_then(|it| u32::deserialize(it).ok()))? {
-        Reader::V3
-            if lines.find(|it| it.get("claim").is_some()).is_some_and(|it| v3::is_older(&it)) =>
+        Reader::Frozen(Version::V3)
+            if lines
+                .find(|it| it.get("claim").is_some())
+                .is_some_and(|it| frozen::replay::is_older(&it)) =>
         {
             Err(UnreadableVersion { protocol: None })
         }

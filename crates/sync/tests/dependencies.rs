@@ -7,7 +7,7 @@ const ALLOWED: &str = "
     allocator-api2 arrayvec blake3 block-buffer cfg-if cobs const-oid constant_time_eq cpufeatures
     crypto-common curve25519-dalek digest ed25519 ed25519-zebra equivalent foldhash hashbrown hex
     hybrid-array itoa libc memchr postcard rand_core serde serde_core serde_json sha2 signature
-    skidline-protocol smallvec subtle thiserror typenum zeroize zmij
+    skidline-frozen skidline-protocol smallvec subtle thiserror typenum zeroize zmij
     once_cell pin-project-lite tracing tracing-core";
 
 #[test]

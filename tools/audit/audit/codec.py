@@ -7,7 +7,7 @@ from blake3 import blake3
 
 from . import packed
 
-VERSION = 4
+VERSION = 5
 
 
 class Type(NamedTuple):

@@ -47,10 +47,23 @@ fn all_that_version_3_saved_is_verified_and_replayed_as_it_was() {
     assert_prints_what_it_did("protocol-3");
 }
 
-/// If a change to the roll breaks this, it needs a new version: see `docs/upgrading.md`.
 #[test]
 fn and_so_is_all_that_version_4_saved() {
     assert_prints_what_it_did("protocol-4");
+}
+
+/// `check.sh` beside those files does this too, and also serves their league. `.ci/run` runs it.
+#[test]
+fn every_command_on_the_files_of_the_release_prints_what_it_did() {
+    let (bench, mut said) = (saved_by("saved-by-96d1da74"), String::new());
+    let expected = bench.read("expected.txt");
+    assert!(expected.lines().count() > 20);
+    for line in expected.lines() {
+        match line.strip_prefix("$ ") {
+            Some(command) => said = bench.ok(command),
+            None => assert!(said.lines().any(|it| it == line), "no `{line}` in:\n{said}"),
+        }
+    }
 }
 
 #[test]
@@ -68,7 +81,7 @@ fn a_peer_gives_the_result_that_either_version_saved_and_does_not_race_again() {
         let bench = saved_by(version);
         let roster = RosterFile::read(&bench.path("clean/roster.json")).unwrap().roster;
         assert!(DataFolder::new(bench.path("clean/data")).saved_result(&roster).is_some());
-        // A roster that names its version is refused by any other before the folder is looked at.
+        // As a roster from before they named their version.
         let mut bare = serde_json::json!(roster);
         bare["protocol"].take();
         bare["addresses"] = vec!["127.0.0.1:9"; roster.seats().len()].into();
@@ -92,13 +105,16 @@ fn two_results_of_version_3_are_compared() {
 }
 
 #[test]
-fn a_changed_input_in_a_replay_of_version_3_is_found() {
-    let (bench, file) = (saved_by("protocol-3"), "restart/data/inputs.replay");
-    fs::write(bench.path(file), bench.read(file).replacen(r#""value":1"#, r#""value":0"#, 1))
-        .unwrap();
-    let output = bench.start("replay restart/data --roster restart/roster.json").finish();
-    assert_eq!(output.status.code(), Some(1));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("the seat did not sign these inputs"));
+fn a_changed_input_in_an_old_replay_is_found() {
+    for bench in ["protocol-3", "saved-by-96d1da74"].map(saved_by) {
+        let file = "restart/data/inputs.replay";
+        fs::write(bench.path(file), bench.read(file).replacen(r#""value":1"#, r#""value":0"#, 1))
+            .unwrap();
+        let output = bench.start("replay restart/data --roster restart/roster.json").finish();
+        assert_eq!(output.status.code(), Some(1));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(said.contains("the seat did not sign these inputs"), "{said}");
+    }
 }
 
 #[test]

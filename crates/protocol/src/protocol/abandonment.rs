@@ -5,17 +5,17 @@
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
+use skidline_frozen::abandonment::Evidence;
 
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::{Entry, Log};
 use crate::protocol::proof::Proof;
 use crate::protocol::run::Claim;
 use crate::protocol::signing::SigningContext;
-use crate::protocol::v3;
-use crate::protocol::version::{OtherProtocol, Reader, Unread, UnreadableVersion};
+use crate::protocol::version::{OtherProtocol, Reader, Unread, UnreadableVersion, old};
 use crate::{
-    BadRanking, Frame, Outcome, PROTOCOL_VERSION, Roster, Seat, Seats, SecretKey, Signature,
-    Standings,
+    BadRanking, Frame, Outcome, PROTOCOL_VERSION, Particulars, Roster, Seat, Seats, SecretKey,
+    Signature, Standings,
 };
 
 /// One seat's word on how the race broke off. A liar can say anything here.
@@ -128,8 +128,8 @@ pub struct Abandonment {
     certificate: Option<CheckpointCertificate>,
     proof: Option<Proof>,
     claims: Vec<Claim>,
-    /// The log, certificate and proof of a record of version 3, which leaves those empty.
-    v3: Option<Box<v3::abandonment::Evidence>>,
+    /// The evidence of a record of an earlier version, which leaves those empty.
+    old: Option<Box<Evidence>>,
 }
 
 /// What the records of all versions share.
@@ -197,7 +197,7 @@ impl Abandonment {
         let abandonment =
             Abandoned::of(account, log, certificate.as_ref(), proof.as_ref(), &claims).text();
         let (signature, log) = (key.sign(abandonment.as_bytes()), log.entries().to_vec());
-        Abandonment { abandonment, signature, log, certificate, proof, claims, v3: None }
+        Abandonment { abandonment, signature, log, certificate, proof, claims, old: None }
     }
 
     /// Reads the file, of any [readable](crate::READABLE_PROTOCOLS) version.
@@ -208,19 +208,30 @@ impl Abandonment {
 
     fn read(file: File<Value, Value, Value, Value>) -> Result<Abandonment, Unread> {
         let File { abandonment, signature, log, certificate, proof, claims } = file;
-        let rest = Value::Array(vec![log, certificate.into(), proof.into()]);
-        let (mut log, mut certificate, mut proof, mut v3) = Default::default();
+        let rest = Value::Array(vec![log, certificate.into(), proof.into(), claims.into()]);
+        let (mut log, mut certificate, mut proof, mut claims, mut old) = Default::default();
         match Reader::of_text(&abandonment)? {
-            Reader::Live => (log, certificate, proof) = serde_json::from_value(rest)?,
-            Reader::V3 => v3 = Some(serde_json::from_value(rest)?),
+            Reader::Live => (log, certificate, proof, claims) = serde_json::from_value(rest)?,
+            Reader::Frozen(version) => {
+                let (log, certificate, proof, claims) = serde_json::from_value(rest)?;
+                old = Some(Box::new(Evidence { version, log, certificate, proof, claims }));
+            }
         }
-        let claims = serde_json::from_value(Value::Array(claims))?;
-        Ok(Abandonment { abandonment, signature, log, certificate, proof, claims, v3 })
+        Ok(Abandonment { abandonment, signature, log, certificate, proof, claims, old })
+    }
+
+    /// What its log and its claims show beside its text.
+    pub fn particulars(&self, roster: &Roster) -> Particulars {
+        let Some(it) = &self.old else {
+            return Particulars::of(&self.log, &self.claims, roster.seats());
+        };
+        let roster = old::roster(roster);
+        it.follow(&roster).map(|log| Particulars::of_old(&log, &it.claims)).unwrap_or_default()
     }
 
     /// The version of the protocol that its race was run by, and by whose rules it is checked.
     pub fn protocol(&self) -> u32 {
-        if self.v3.is_some() { v3::VERSION } else { PROTOCOL_VERSION }
+        self.old.as_ref().map_or(PROTOCOL_VERSION, |it| it.version as u32)
     }
 
     /// The file.
@@ -235,8 +246,9 @@ impl Abandonment {
             account: Account,
         }
         OtherProtocol::check(self.protocol(), roster)?;
-        if let Some(evidence) = &self.v3 {
-            return evidence.verify(&self.abandonment, &self.signature, roster);
+        if let Some(evidence) = &self.old {
+            let (signature, roster) = (self.signature.into(), old::roster(roster));
+            return Ok(evidence.verify(&self.abandonment, &signature, &roster)?.into());
         }
         let account = serde_json::from_str(&self.abandonment).ok().map(|it: Text| it.account);
         let fits = |it: &Account| {
@@ -291,9 +303,9 @@ impl Abandonment {
 impl Serialize for Abandonment {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         let (abandonment, signature) = (self.abandonment.clone(), self.signature);
-        if let Some(v3::abandonment::Evidence { log, certificate, proof }) = self.v3.as_deref() {
+        if let Some(Evidence { log, certificate, proof, claims, .. }) = self.old.as_deref() {
             let (certificate, proof) = (certificate.as_ref(), proof.as_ref());
-            let claims = Vec::<Claim>::new();
+            let claims = claims.clone();
             return File { abandonment, signature, log, certificate, proof, claims }.serialize(out);
         }
         let (certificate, proof) = (self.certificate.as_ref(), self.proof.as_ref());

@@ -4,24 +4,27 @@
 //! a peer of version 3 it is a request to join with other rules, which that believes on the link's word alone. So
 //! it has no signature, and where that would be it names its sender's version.
 
-use super::v3::{encode, race};
+use super::signing::encode;
+use super::version::old;
 use crate::{Bytes, Hash, Life, Roster, Seat};
 
-/// The keys of version 3 for one link.
+/// The keys of earlier versions for one link.
 pub struct GreetingKeys {
     me: Seat,
     outgoing: [u8; 32],
-    incoming: [u8; 32],
+    /// Those of versions 3 and 4. A peer of version 4 greets nobody until it is greeted, but its own datagrams show it.
+    incoming: [[u8; 32]; 2],
 }
 
 impl GreetingKeys {
     /// `shared` is the secret of the two seats.
     pub fn new(roster: &Roster, shared: [u8; 32], me: Seat, peer: Seat) -> GreetingKeys {
-        let race = race(roster);
+        let race = old::roster(roster).hash();
         let derive = |from: Seat, to: Seat| {
             blake3::derive_key("skidline/1 link", &encode(&(shared, race, from, to)))
         };
-        GreetingKeys { me, outgoing: derive(me, peer), incoming: derive(peer, me) }
+        let of_4 = blake3::derive_key("skidline link", &encode(&(4u32, shared, race, peer, me)));
+        GreetingKeys { me, outgoing: derive(me, peer), incoming: [derive(peer, me), of_4] }
     }
 
     /// The greeting of a peer of `version`, whose own setup this is.
@@ -40,9 +43,8 @@ impl GreetingKeys {
     pub fn is_of_another_version(&self, version: u32, datagram: &[u8]) -> bool {
         let Some((body, theirs)) = datagram.split_last_chunk::<5>() else { return false };
         // It takes as long whichever byte is wrong.
-        let pairs = tag(&self.incoming, body).into_iter().zip(theirs);
-        pairs.fold(0, |wrong, (ours, theirs)| wrong | ours ^ theirs) == 0
-            && !body.ends_with(&name(version).0)
+        let wrong = |key| tag(key, body).into_iter().zip(theirs).fold(0, |all, (a, b)| all | a ^ b);
+        self.incoming.iter().any(|key| wrong(key) == 0) && !body.ends_with(&name(version).0)
     }
 }
 

@@ -8,6 +8,7 @@ use serde::de::{Error as _, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
+use skidline_frozen::{self as frozen, Version};
 
 use crate::protocol::lineup::Lineup;
 use crate::protocol::log::{Entry, Log};
@@ -15,8 +16,7 @@ use crate::protocol::proof::Proof;
 use crate::protocol::roll::Roll;
 use crate::protocol::ruling::Decision;
 use crate::protocol::signing::SigningContext;
-use crate::protocol::v3;
-use crate::protocol::version::{OtherProtocol, Reader, Unread, UnreadableVersion};
+use crate::protocol::version::{OtherProtocol, Reader, Unread, UnreadableVersion, old};
 use crate::{
     BadRanking, Bytes, Change, Details, Frame, Hash, Life, PROTOCOL_VERSION, PerSeat, Roster, Seat,
     Seats, Signature,
@@ -209,9 +209,9 @@ pub struct RaceResult {
     pub log: Vec<Entry>,
     #[doc(hidden)]
     pub proof: Option<Proof>,
-    /// The log and proof of a result of version 3. The two above are then empty, so no live rule sees any of it.
+    /// The log and proof of a result of an earlier version. The two above are then empty, so no live rule sees any of it.
     #[doc(hidden)]
-    pub v3: Option<Box<v3::result::Evidence>>,
+    pub old: Option<Box<frozen::result::Evidence>>,
 }
 
 /// What the result files of all versions share.
@@ -296,21 +296,24 @@ impl RaceResult {
         let File { statement, signatures, log, proof } = file;
         let log = if log.is_null() { Value::Array(Vec::new()) } else { log };
         let reader = Reader::of_text(&statement)?;
-        if reader == Reader::V3 && v3::result::is_older(&log) {
+        if reader == Reader::Frozen(Version::V3) && frozen::result::is_older(&log) {
             return Err(UnreadableVersion { protocol: None }.into());
         }
-        let (rest, (mut log, mut proof, mut v3)) =
+        let (rest, (mut log, mut proof, mut old)) =
             (Value::Array(vec![log, proof.into()]), Default::default());
         match reader {
             Reader::Live => (log, proof) = serde_json::from_value(rest)?,
-            Reader::V3 => v3 = Some(serde_json::from_value(rest)?),
+            Reader::Frozen(version) => {
+                let (log, proof) = serde_json::from_value(rest)?;
+                old = Some(Box::new(frozen::result::Evidence { version, log, proof }));
+            }
         }
-        Ok(RaceResult { statement, signatures, log, proof, v3 })
+        Ok(RaceResult { statement, signatures, log, proof, old })
     }
 
     /// The version of the protocol that its race was run by, and by whose rules it is checked.
     pub fn protocol(&self) -> u32 {
-        if self.v3.is_some() { v3::VERSION } else { PROTOCOL_VERSION }
+        self.old.as_ref().map_or(PROTOCOL_VERSION, |it| it.version as u32)
     }
 
     /// The result file.
@@ -332,8 +335,8 @@ impl RaceResult {
     /// Checks everything, trusting only `roster`, and gives what is proved.
     pub fn verify(&self, roster: &Roster) -> Result<Statement, InvalidResult> {
         OtherProtocol::check(self.protocol(), roster)?;
-        if let Some(evidence) = &self.v3 {
-            return evidence.verify(&self.statement, &self.signatures, roster);
+        if let Some(evidence) = &self.old {
+            return old::verify_result(evidence, (&self.statement, &self.signatures), roster);
         }
         let (log, context) = self.follow_log(roster)?;
         let statement = Statement::of(&log, roster).ok_or(InvalidResult::NoOutcome)?;
@@ -388,7 +391,7 @@ impl RaceResult {
 impl Serialize for RaceResult {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         let (statement, signatures) = (self.statement.clone(), self.signatures.clone());
-        match self.v3.as_deref() {
+        match self.old.as_deref() {
             None => File { statement, signatures, log: &self.log, proof: self.proof.as_ref() }
                 .serialize(out),
             Some(old) => File { statement, signatures, log: &old.log, proof: old.proof.as_ref() }

@@ -4,16 +4,18 @@
 //! abandonment in its text, and a replay in its conditions. That only chooses the reader. What holds a race to one
 //! version is that every signature is bound to it, and so the start ruling, from which all else follows.
 
+pub(crate) mod old;
+
 use std::fmt;
 use std::ops::RangeInclusive;
 
 use serde::Deserialize;
+use skidline_frozen::Version;
 
-use super::v3;
 use crate::{PROTOCOL_VERSION, Roster};
 
 /// The versions of the protocol whose results, records and replays this library can check.
-pub const READABLE_PROTOCOLS: RangeInclusive<u32> = v3::VERSION..=PROTOCOL_VERSION;
+pub const READABLE_PROTOCOLS: RangeInclusive<u32> = Version::V3 as u32..=PROTOCOL_VERSION;
 
 /// A file of a version that this library can't check. It may well be sound, so keep it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,7 +55,7 @@ impl OtherProtocol {
 /// Which code reads a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reader {
-    V3,
+    Frozen(Version),
     Live,
 }
 
@@ -61,7 +63,8 @@ impl Reader {
     /// For a file that names this version, or none.
     pub fn of(protocol: Option<u32>) -> Result<Reader, UnreadableVersion> {
         match protocol {
-            None | Some(v3::VERSION) => Ok(Reader::V3),
+            None | Some(3) => Ok(Reader::Frozen(Version::V3)),
+            Some(4) => Ok(Reader::Frozen(Version::V4)),
             Some(PROTOCOL_VERSION) => Ok(Reader::Live),
             protocol => Err(UnreadableVersion { protocol }),
         }

@@ -1,7 +1,7 @@
 //! Running a race again from its replay, trusting only the roster.
 
 use super::merged::{MergedCells, Played};
-use super::{Conditions, Header, Replay, v3};
+use super::{Conditions, Header, Replay, old};
 use crate::base::game::saved;
 use crate::protocol::FrameInputs;
 use crate::protocol::log::Log;
@@ -10,7 +10,6 @@ use crate::protocol::proof::Proof;
 use crate::protocol::result::{final_ranking, finisher, left_from};
 use crate::protocol::roll::{Roll, SeatState};
 use crate::protocol::ruling::Decision;
-use crate::protocol::v3::log::Log as OldLog;
 use crate::{Change, Frame, Game, Hash, Input, InvalidResult, Outcome, RaceResult, Roster};
 use crate::{PerSeat, Seat, Seats, Standings, Statement, Why};
 
@@ -75,17 +74,15 @@ impl<G: Game> Replayed<G> {
         make_game: impl FnOnce(&str) -> Option<G>,
     ) -> Result<Self, InvalidReplay> {
         let statement = result.verify(roster)?;
-        let is_foreign = |it: &Replay| match result.v3 {
+        let is_foreign = |it: &Replay| match result.old {
             Some(_) => !it.live.headers.is_empty(),
-            None => !it.v3.headers.is_empty(),
+            None => !it.old.headers.is_empty(),
         };
         if let Some(file) = files.iter().position(is_foreign) {
             return Err(InvalidReplay::OtherRace { file });
         }
-        if let Some(old) = &result.v3 {
-            let log = OldLog::follow(&old.log, roster).map_err(InvalidResult::UnprovedRuling)?;
-            let files = Vec::from_iter(files.iter().map(|it| &it.v3));
-            return v3::check(&log, statement, &files, make_game);
+        if let Some(evidence) = &result.old {
+            return old::check(roster, (evidence, statement), files, make_game);
         }
         let (log, context) = result.follow_log(roster)?;
         let conditions = conditions(files, &log)?;
@@ -168,7 +165,7 @@ impl<G: Game> Replayed<G> {
     }
 
     /// Plays the inputs until they end, or the game does.
-    pub(super) fn run(&mut self, state: &mut G::State) {
+    fn run(&mut self, state: &mut G::State) {
         let mut frame = Frame::START;
         while frame < self.last && self.game.ranking(state).is_none() {
             frame = frame + 1;

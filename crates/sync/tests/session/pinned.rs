@@ -1,12 +1,18 @@
 //! Pins the version to the wire: one of everything that is sent or signed, against `fixtures/protocol-N/wire.txt`.
 //!
 //! No two fields of a value are alike and none is left to a default, so that none can be added, moved or changed unseen.
+//!
+//! While a version is unreleased, `.ci/repin` writes the file anew.
 
 use skidline_sync::wire::*;
 use skidline_sync::{
     Bytes, Change, Config, Details, Frame, Outcome, PROTOCOL_VERSION, PerSeat, Roster, Seat, Seats,
     SecretKey, Standings, Why,
 };
+
+pub fn is_repinning() -> bool {
+    std::env::var_os("SKIDLINE_REPIN").is_some()
+}
 
 fn seat(index: usize) -> Seat {
     Seat::new(index).unwrap()
@@ -195,9 +201,13 @@ fn nothing_that_is_sent_or_signed_changes_within_a_version() {
     lines.dedup();
     let now = String::from_iter(lines.iter().map(|line| hex::encode(line) + "\n"));
     let file = format!("../../fixtures/protocol-{PROTOCOL_VERSION}/wire.txt");
+    if is_repinning() {
+        std::fs::write(&file, &now).unwrap();
+    }
     let pinned =
         std::fs::read_to_string(&file).unwrap_or_else(|_| panic!("{file} should be:\n{now}"));
-    let advice = "the wire has changed, so it needs a new version: see docs/upgrading.md";
+    let advice =
+        "the wire has changed, so it needs a new version, or if this one is unreleased, .ci/repin";
     pinned.lines().zip(now.lines()).for_each(|(then, now)| assert_eq!(then, now, "{advice}"));
     assert_eq!(pinned.len(), now.len(), "{advice}");
     // Nor is there a new kind of part, message or ruling.

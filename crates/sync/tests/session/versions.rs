@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use skidline_sync::{
     Abandonment, Bytes, Config, Ending, InvalidAbandonment, InvalidReplay, InvalidResult, Obstacle,
-    OtherProtocol, PROTOCOL_VERSION, RaceResult, Replay, Replayed, Roster, Seat, SecretKey,
+    OtherProtocol, PROTOCOL_VERSION, RaceResult, Replay, Replayed, Roster, Seat, Seats, SecretKey,
     Session, Setting, Setup, Time, UnreadableVersion,
 };
 
@@ -14,8 +14,9 @@ fn fixture(path: &str) -> String {
     std::fs::read_to_string(format!("../../fixtures/{path}")).unwrap()
 }
 
+/// A file of a race in `fixtures`, and its roster.
 fn old(race: &str, file: &str) -> (String, Value) {
-    let read = |file| fixture(&format!("protocol-3/{race}/{file}"));
+    let read = |file| fixture(&format!("{race}/{file}"));
     (read(file), serde_json::from_str(&read("roster.json")).unwrap())
 }
 
@@ -26,13 +27,26 @@ fn naming(protocol: Option<u32>, roster: &Value) -> Roster {
     serde_json::from_value(roster).unwrap()
 }
 
-const OLD_RESULTS: [(&str, &str); 5] = [
-    ("clean", "data/result.json"),
-    ("restart", "data/result.json"),
-    ("removed", "data/result.json"),
-    ("removed-after-the-line", "result.json"),
-    ("void", "result.json"),
+/// Results and records, each with its version.
+const OLD_FILES: [(u32, &str, &str); 12] = [
+    (3, "protocol-3/clean", "data/result.json"),
+    (3, "protocol-3/restart", "data/result.json"),
+    (3, "protocol-3/removed", "data/result.json"),
+    (3, "protocol-3/removed-after-the-line", "result.json"),
+    (3, "protocol-3/void", "result.json"),
+    (3, "protocol-3/abandoned", "data/abandonment.json"),
+    (4, "protocol-4/left", "data/result.json"),
+    (4, "protocol-4/struck-and-void", "data/result.json"),
+    (4, "protocol-4/abandoned", "data/abandonment.json"),
+    (4, "saved-by-96d1da74/restart", "data/result.json"),
+    (4, "saved-by-96d1da74/void", "data/result.json"),
+    (4, "saved-by-96d1da74/abandoned", "data/abandonment.json"),
 ];
+
+fn verifies(text: &str, roster: &Roster) -> bool {
+    RaceResult::from_json(text).is_ok_and(|it| it.verify(roster).is_ok())
+        || Abandonment::from_json(text).is_ok_and(|it| it.verify(roster).is_ok())
+}
 
 /// A duel of this version: its result and its roster.
 fn duel() -> (Table, Value, Value) {
@@ -55,27 +69,27 @@ fn restated(mut file: Value, said: &str, instead: &str) -> String {
 }
 
 #[test]
-fn a_file_of_version_3_verifies_and_is_written_again_as_it_was() {
-    for (race, file) in OLD_RESULTS {
+fn an_old_file_verifies_and_is_written_again_as_it_was() {
+    for (version, race, file) in OLD_FILES {
         let (text, roster) = old(race, file);
-        let result = RaceResult::from_json(&text).unwrap();
-        assert_eq!((result.protocol(), result.to_json()), (3, text.clone()));
-        assert_eq!(serde_json::from_str::<RaceResult>(&text).unwrap(), result);
-        for protocol in [Some(3), None] {
-            result.verify(&naming(protocol, &roster)).unwrap();
-        }
+        let read = match RaceResult::from_json(&text) {
+            Ok(result) => {
+                assert_eq!(serde_json::from_str::<RaceResult>(&text).unwrap(), result);
+                (result.protocol(), result.to_json())
+            }
+            Err(_) => {
+                Abandonment::from_json(&text).map(|it| (it.protocol(), it.to_json())).unwrap()
+            }
+        };
+        assert_eq!(read, (version, text.clone()));
+        assert!([Some(version), None].iter().all(|&it| verifies(&text, &naming(it, &roster))));
     }
-    let (text, roster) = old("abandoned", "data/abandonment.json");
-    let record = Abandonment::from_json(&text).unwrap();
-    assert_eq!((record.protocol(), record.to_json()), (3, text));
-    record.verify(&naming(None, &roster)).unwrap();
 }
 
 /// So the old reader does check every signature and every signed field.
 #[test]
-fn no_digit_of_a_file_of_version_3_can_be_changed() {
-    let record = ("abandoned", "data/abandonment.json");
-    for (race, file) in [OLD_RESULTS[1], OLD_RESULTS[2], OLD_RESULTS[4], record] {
+fn no_digit_of_an_old_file_can_be_changed() {
+    for (_, race, file) in [1, 2, 4, 5, 6, 7, 11].map(|it| OLD_FILES[it]) {
         let (text, roster) = old(race, file);
         let roster = naming(None, &roster);
         let mut digits = text.match_indices(|it: char| it.is_ascii_digit()).peekable();
@@ -88,9 +102,7 @@ fn no_digit_of_a_file_of_version_3_can_be_changed() {
             }
             let text =
                 [&text[..at], if digit == "1" { "2" } else { "1" }, &text[at + 1..]].concat();
-            let passes = RaceResult::from_json(&text).is_ok_and(|it| it.verify(&roster).is_ok())
-                || Abandonment::from_json(&text).is_ok_and(|it| it.verify(&roster).is_ok());
-            assert!(!passes, "{race}: {}", &text[at.saturating_sub(60)..=at]);
+            assert!(!verifies(&text, &roster), "{race}: {}", &text[at.saturating_sub(60)..=at]);
         }
     }
 }
@@ -98,22 +110,46 @@ fn no_digit_of_a_file_of_version_3_can_be_changed() {
 #[test]
 fn a_roster_that_names_a_version_takes_no_file_of_another() {
     let other = OtherProtocol { file: 3, roster: PROTOCOL_VERSION };
-    let (text, roster) = old("clean", "data/result.json");
+    let (text, roster) = old("protocol-3/clean", "data/result.json");
     let said = RaceResult::from_json(&text).unwrap().verify(&naming(Some(other.roster), &roster));
     assert_eq!(said, Err(InvalidResult::OtherProtocol(other)));
-    let (text, roster) = old("abandoned", "data/abandonment.json");
+    let (text, roster) = old("protocol-3/abandoned", "data/abandonment.json");
     let said = Abandonment::from_json(&text).unwrap().verify(&naming(Some(other.roster), &roster));
     assert_eq!(said, Err(InvalidAbandonment::OtherProtocol(other)));
 }
 
-/// Version 3 let the last key that was left sign any ranking. It must not be able to go on from a real start.
+/// Earlier rules were weaker, and version 3's let the last key that was left sign any ranking. None may go on from a later start.
 #[test]
-fn no_start_of_this_version_begins_a_log_of_version_3() {
-    let (_, result, roster) = duel();
-    let text = restated(result, &format!(r#""protocol":{PROTOCOL_VERSION},"#), "");
-    let result = RaceResult::from_json(&text).unwrap();
-    assert_eq!(result.protocol(), 3);
-    assert_eq!(result.verify(&naming(None, &roster)), Err(InvalidResult::UnprovedRuling(0)));
+fn no_start_begins_a_log_of_an_earlier_version() {
+    let (_, mut ours, roster) = duel();
+    // Only the start, in the shape that they read.
+    ours["log"].as_array_mut().unwrap().truncate(1);
+    ours["log"][0]["body"]["ballot"]["precommit"]["start"]["lives"]
+        .as_array_mut()
+        .unwrap()
+        .resize(8, Value::Null);
+    let (text, of_4) = old("protocol-4/clean", "data/result.json");
+    let fourth = (4, serde_json::from_str::<Value>(&text).unwrap(), of_4);
+    let ours = (PROTOCOL_VERSION, ours, roster);
+    for ((version, file, roster), instead) in
+        [(&ours, ""), (&ours, r#""protocol":4,"#), (&fourth, "")]
+    {
+        let text = restated(file.clone(), &format!(r#""protocol":{version},"#), instead);
+        let result = RaceResult::from_json(&text).unwrap();
+        assert!(result.protocol() < *version);
+        assert_eq!(result.verify(&naming(None, roster)), Err(InvalidResult::UnprovedRuling(0)));
+    }
+}
+
+#[test]
+fn an_old_paper_shows_a_league_what_it_did() {
+    let (text, roster) = old("saved-by-96d1da74/restart", "data/result.json");
+    let shown = RaceResult::from_json(&text).unwrap().particulars(&naming(None, &roster));
+    assert_eq!((shown.interval, shown.admissions), (120, vec![(Seat::new(3).unwrap(), 1)]));
+    let (text, roster) = old("saved-by-96d1da74/abandoned", "data/abandonment.json");
+    let shown = Abandonment::from_json(&text).unwrap().particulars(&naming(None, &roster));
+    assert_eq!(shown.last_inputs.iter().map(|it| it.0).collect::<Seats>(), Seats::first(4));
+    assert!(shown.last_inputs.iter().all(|it| it.1.0 >= 300 && it.2 == 0), "{shown:?}");
 }
 
 #[test]
@@ -126,7 +162,7 @@ fn a_replay_confirms_only_a_result_of_its_own_version() {
         Replayed::check(&roster, &result, &files, |_| Some(Tally { seats: 2, ..Tally::default() }))
             .err()
     };
-    let (old, _) = old("clean", "data/inputs.replay");
+    let (old, _) = old("protocol-3/clean", "data/inputs.replay");
     assert_eq!(check(&[&lines, &old]), Some(InvalidReplay::OtherRace { file: 1 }));
     let [old, new] = [&old, &lines].map(|it| Replay::parse(it.as_bytes()).unwrap());
     assert!(
@@ -199,4 +235,19 @@ fn a_peer_of_version_3_is_not_heard_but_is_named_and_greeted() {
     // If that seat has upgraded by the time that it comes, it is no news.
     let mut upgraded = bare_seat(1);
     assert_eq!((greetings(&mut upgraded, &sent).len(), upgraded.ending()), (0, None));
+}
+
+/// It greets nobody unasked. Its datagram with a long header is the last but one of its pinned lines.
+#[test]
+fn and_so_is_a_peer_of_version_4() {
+    let old = hex::decode(fixture("protocol-4/wire.txt").lines().nth_back(1).unwrap()).unwrap();
+    let keys = [0, 1].map(|it| SecretKey::from_seed([it; 32]).public());
+    let lives = [Bytes([1; 8]), Bytes([2; 8])];
+    let roster = json!({ "race": "pinned", "keys": keys, "first_lives": lives });
+    let setup = Setup::new(naming(None, &roster), SecretKey::from_seed([1; 32]), lives[1]);
+    let mut session = Session::new(Tally { seats: 2, ..Tally::default() }, setup, Time(0)).unwrap();
+    let sent = greetings(&mut session, &[old]);
+    let why = Obstacle::Settings { setting: Setting::Protocol, seats: Seats::first(1) };
+    assert_eq!(session.ending(), Some(&Ending::NoQuorum(why)));
+    assert!((1..=3).contains(&sent.len()), "{}", sent.len());
 }

@@ -141,7 +141,7 @@ fn neither_a_record_nor_a_result_passes_for_the_other() {
     assert!(RaceResult::from_json(&record.to_json()).is_err());
     let Abandonment { abandonment: statement, log, proof, .. } = record;
     let signatures = Seats::ALL.iter().map(|it| (it, key(it).sign(statement.as_bytes()))).collect();
-    let dressed = RaceResult { statement, signatures, log, proof, v3: None };
+    let dressed = RaceResult { statement, signatures, log, proof, old: None };
     assert!(dressed.verify(&roster("field")).is_err());
     assert!(Abandonment::from_json(&dressed.to_json()).is_err());
 }

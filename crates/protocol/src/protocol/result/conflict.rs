@@ -4,7 +4,6 @@
 //! sides. Only two signatures by one life prove a lie.
 
 use super::{InvalidResult, RaceResult};
-use crate::protocol::v3;
 use crate::{Roster, Seat, Seats};
 
 /// Who lied, when two valid results differ. It may be nobody that can be proved to have.
@@ -37,8 +36,9 @@ impl RaceResult {
 
     /// Where the two logs part, if that is within one round: the height, and who signed on both sides.
     fn fork(&self, other: &Self) -> Option<(u32, Seats)> {
-        if let (Some(ours), Some(theirs)) = (&self.v3, &other.v3) {
-            return v3::log::fork(&ours.log, &theirs.log);
+        if let (Some(ours), Some(theirs)) = (&self.old, &other.old) {
+            let fork = skidline_frozen::log::fork(&ours.log, &theirs.log);
+            return fork.filter(|_| ours.version == theirs.version).map(|it| (it.0, it.1.into()));
         }
         let (a, b) =
             self.log.iter().zip(&other.log).find(|(a, b)| a.body.ballot != b.body.ballot)?;

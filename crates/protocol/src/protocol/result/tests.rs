@@ -14,7 +14,7 @@ fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult
         statement,
         log: log.entries().to_vec(),
         proof,
-        v3: None,
+        old: None,
     }
 }
 
@@ -211,7 +211,7 @@ fn a_replay_of_settings_that_no_race_can_have_is_rejected_without_a_panic() {
     let (roster, log) = (roster("field"), field.log.entries().to_vec());
     let statement = Statement::of(&field.log, &roster).unwrap().text();
     let signatures = Seats::ALL.iter().map(|by| (by, key(by).sign(statement.as_bytes()))).collect();
-    let result = RaceResult { statement, signatures, log, proof: None, v3: None };
+    let result = RaceResult { statement, signatures, log, proof: None, old: None };
     let files = [Replay::parse(file.as_bytes()).unwrap()];
     assert!(Replayed::check(&roster, &result, &files, |_| Some(Diary::of(10))).is_err());
 }

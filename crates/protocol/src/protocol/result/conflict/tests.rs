@@ -29,7 +29,7 @@ impl Side {
         let statement = Statement::of(&log, context.roster()).unwrap().text();
         let signatures = seats(signers).iter().map(|by| (by, key(by).sign(statement.as_bytes())));
         let (signatures, log) = (signatures.collect(), log.entries().to_vec());
-        RaceResult { signatures, statement, log, proof: None, v3: None }
+        RaceResult { signatures, statement, log, proof: None, old: None }
     }
 }
 
