@@ -30,6 +30,7 @@ pub use base::time::{FRAMES_PER_SECOND, Frame, Time};
 pub use protocol::abandonment::{
     Abandoned, Abandonment, Account, InvalidAbandonment, MalformedAbandonment,
 };
+pub use protocol::late_proof::{InvalidLateProof, LateProof, MalformedLateProof};
 pub use protocol::packet::MAX_DATAGRAM;
 pub use protocol::particulars::Particulars;
 pub use protocol::result::{

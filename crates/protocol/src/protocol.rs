@@ -9,6 +9,7 @@ pub mod checkpoint;
 pub mod greeting;
 pub mod halts;
 pub mod join_request;
+pub mod late_proof;
 pub mod lineup;
 pub mod log;
 pub mod mark;
