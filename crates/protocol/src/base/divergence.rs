@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::Frame;
 
-/// This peer's state at a checkpoint was not the one that a quorum signed, or was like nobody else's.
+/// This peer's state at a checkpoint was not the one that a quorum signed, or no state had a quorum there.
 ///
 /// Both are as [`Game::save`](crate::Game::save) wrote them, so [`load`](crate::Game::load) reads them.
 #[derive(Clone, PartialEq, Eq)]
@@ -13,7 +13,7 @@ pub struct Divergence {
     pub frame: Frame,
     /// What this peer had.
     pub own: Vec<u8>,
-    /// What the quorum had. `None` if this peer never came by it: its race ended first, or the state
+    /// What the quorum had. `None` if this peer never came by it: there was none, its race ended first, or the state
     /// was too big for its line to fetch within about three seconds.
     pub certified: Option<Vec<u8>>,
 }

@@ -180,6 +180,7 @@ pub enum Event<I> {
         why: LoadReason,
     },
     /// This peer's physics went wrong. It repairs itself; this is the evidence, to find the bug with.
+    /// If no state has a quorum, nobody can say whose is wrong, and every seat is given its own.
     Diverged(Divergence),
     /// This is holding up the race, or with `None`, nothing is any longer. Show it: unless it
     /// passes, the race ends with `NoQuorum`. A player who leaves
