@@ -79,7 +79,7 @@ export async function spectators() {
   return { page, tab: tabs[0], file: await racer.save("replay") };
 }
 
-/** The file that a browser saved, from another server, and a native seat's three files, from the disk. */
+/** The file that a browser saved, from another server, and a native seat's files, from the disk. */
 export async function replays({ page, tab, file }) {
   const files = { "/good": file, "/changed": file.replace('"value":1,', '"value":0,') };
   await serveFiles((path) => files[path]);
@@ -113,8 +113,9 @@ export async function replays({ page, tab, file }) {
 
   await open("replay", "files");
   const folder = sh(`dirname $(find ${out}/Ann -name inputs.replay)`);
-  await (await tab.page.$("#files")).uploadFile(...["inputs.replay", "result.json", "roster.json"].map((name) => `${folder}/${name}`));
+  await (await tab.page.$("#files")).uploadFile(...["inputs.replay", "result.json", "roster.json", "card"].map((name) => `${folder}/${name}`));
   await tab.reaches("replay");
+  assert.match(await tab.text("#which"), /^Result verified, signed by \d of 4: Racer, /);
   await seek(Number(await tab.page.$eval("#seek", (slider) => slider.max)));
   await tab.shoot("finish");
 }
