@@ -3,13 +3,13 @@
 mod draw;
 
 use skidline_sync::wire::{
-    Cell, Chain, Claim, Header, LinkKey, MIN_RUN, Mark, Message, Packet, Part, Parts, Run,
-    STAMP_US, Sequel, Signable, Signed, SigningContext, Span, Term, append, encode,
+    Cell, Chain, Claim, Header, LinkKey, MIN_RUN, Mark, Message, Packet, Part, Run, STAMP_US,
+    Sequel, Signable, Signed, SigningContext, Span, Term, append, claimed_sender, encode,
 };
-use skidline_sync::{Bytes, Frame, Seat, SecretKey};
+use skidline_sync::{Bytes, Frame, Life, Seat, SecretKey};
 
 use crate::Table;
-use crate::table::{first_life, key};
+use crate::table::{SECOND_LIFE, first_life, key};
 pub use draw::{Draw, Kind};
 
 pub struct Liar {
@@ -130,6 +130,14 @@ impl Liar {
     /// The parts that honest peers have lately sent to this seat.
     pub fn overheard(&self, table: &Table) -> Vec<Part> {
         let own = table.overheard.iter().filter(|(to, _)| *to == self.seat);
-        own.filter_map(|(_, it)| Parts::of(it)).flatten().collect()
+        let open = |datagram: &[u8]| {
+            let (from, stamp) = (claimed_sender(datagram)?, (table.now.0 / STAMP_US) as u32);
+            let open = |life: Life| {
+                let last = Header { from, life: life.prefix(), stamp };
+                self.links[from.index()][1].open(datagram, Some(last))
+            };
+            open(first_life(from)).or_else(|| open(SECOND_LIFE))
+        };
+        own.filter_map(|(_, it)| open(it)).flat_map(|(_, parts)| parts).collect()
     }
 }

@@ -62,6 +62,9 @@ pub fn key(seat: Seat) -> SecretKey {
     SecretKey::from_seed([seat.into(); 32])
 }
 
+/// Of the seat that restarts.
+pub const SECOND_LIFE: Life = Bytes([0xee; _]);
+
 pub fn first_life(seat: Seat) -> Life {
     Bytes([seat.into(); _])
 }
@@ -114,8 +117,7 @@ impl Table {
         if phase == Phase::Rejoining {
             table.dead.insert(seat(1));
             table.run_to(Frame(165));
-            table.sessions[1] =
-                session(&table.roster, seat(1), Bytes([0xee; _]), FINISH, table.now);
+            table.sessions[1] = session(&table.roster, seat(1), SECOND_LIFE, FINISH, table.now);
             table.dead = Seats::NONE;
             table.step();
         }

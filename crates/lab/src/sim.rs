@@ -11,6 +11,7 @@ mod post;
 mod process;
 mod station;
 mod views;
+mod wiretap;
 
 use std::time::Duration;
 
@@ -99,7 +100,7 @@ impl<'a> Sim<'a> {
 
     /// Shows `tap` every datagram as it is sent, before the network model has its say.
     pub fn tap(&mut self, tap: impl FnMut(Packet) -> Passage + 'a) {
-        self.post.tap = Some(Box::new(tap));
+        self.post.tap = Some((Box::new(tap), wiretap::Wiretap::new(self.plan)));
     }
 
     /// Shows `probe` every datagram that a process takes in, and its node just afterwards.

@@ -6,6 +6,7 @@ pub mod abandonment;
 pub mod agreement;
 pub mod chain;
 pub mod checkpoint;
+mod cipher;
 pub mod greeting;
 pub mod halts;
 pub mod join_request;

@@ -4,9 +4,9 @@ use std::process::Command;
 
 /// All that a game links by linking this crate. `libc` is for detecting the processor on ARM.
 const ALLOWED: &str = "
-    allocator-api2 arrayvec blake3 block-buffer cfg-if cobs const-oid constant_time_eq cpufeatures
+    allocator-api2 arrayvec blake3 block-buffer cfg-if chacha20 cipher cobs const-oid constant_time_eq cpufeatures
     crypto-common curve25519-dalek digest ed25519 ed25519-zebra equivalent foldhash hashbrown hex
-    hybrid-array itoa libc memchr postcard rand_core serde serde_core serde_json sha2 signature
+    hybrid-array inout itoa libc memchr postcard rand_core serde serde_core serde_json sha2 signature
     skidline-protocol smallvec subtle thiserror typenum zeroize zmij
     once_cell pin-project-lite tracing tracing-core";
 

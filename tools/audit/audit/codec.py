@@ -238,10 +238,16 @@ SETUP = row(U32, U8, U8, U16, U64, TEXT, HASH)
 HEADER_BYTES, TAG_BYTES = 9, 5
 
 
-class Lengthened(bytes):
-    """A datagram with the long header that its tag is over. `sent` is how it travels."""
+class Opened(bytes):
+    """A datagram as its tag is over it: with the long header, and in the clear. `sent` is how it travels."""
 
     sent: bytes
+
+
+def opened(data, sent):
+    datagram = Opened(data)
+    datagram.sent = sent
+    return datagram
 
 
 def sender(datagram):
@@ -258,9 +264,7 @@ def lengthened(datagram, last):
         return datagram
     before, low = int.from_bytes(last[5:9], "little"), (datagram[0] >> 3 & 15) << 16 | datagram[1] << 8 | datagram[2]
     stamp = (before + (low - before + 2**19) % 2**20 - 2**19) % 2**32
-    long = Lengthened(bytes([datagram[0] & 7]) + last[1:5] + stamp.to_bytes(4, "little") + datagram[3:])
-    long.sent = datagram
-    return long
+    return bytes([datagram[0] & 7]) + last[1:5] + stamp.to_bytes(4, "little") + datagram[3:]
 
 
 def part(data, at):

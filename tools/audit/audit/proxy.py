@@ -11,7 +11,7 @@ from nacl.signing import SigningKey
 
 from . import codec
 from .record import SECOND
-from .signing import digest, tag
+from .signing import digest
 
 
 def now():
@@ -34,6 +34,7 @@ class Proxy:
     def __init__(self, scenario, rng, binding, seeds):
         self.network, self.rng, self.binding, self.seeds = scenario["network"], rng, binding, seeds
         self.seats = range(len(seeds))
+        self.keys = {link: binding.link_key(seeds[link[0]], *link) for link in permutations(self.seats, 2)}
         # Only a line that the scenario describes has a limit.
         usual = {"uplink_kbit": self.network.get("uplink_kbit", 1000)}
         own = {table["seat"]: usual | table for table in scenario.get("seat", [])}
@@ -94,8 +95,9 @@ class Proxy:
         time.sleep(0.001)
 
     def take_in(self, link):
-        data, source = self.sockets[link].recvfrom(65536)
-        data = codec.lengthened(data, self.last.get((link, source))) if len(data) > 2 else data
+        sent, source = self.sockets[link].recvfrom(65536)
+        data = codec.lengthened(sent, self.last.get((link, source))) if len(sent) > 2 else sent
+        data = codec.opened(self.keys[link].crypt(data), sent)
         # Ports are reused, so a stray datagram of some other race can come.
         if codec.sender(data) == link[0] and self.authentic(data, link, source):
             self.addresses[link[0]], self.last[link, source] = source, data
@@ -106,10 +108,7 @@ class Proxy:
 
     def authentic(self, data, link, source):
         """Whatever comes from a peer's known address is its own, to be judged later."""
-        return self.addresses.get(link[0]) == source or data == self.tagged(data[: -codec.TAG_BYTES], *link)
-
-    def tagged(self, body, sender, receiver):
-        return body + tag(self.binding.link_key(self.seeds[sender], sender, receiver), body)
+        return self.addresses.get(link[0]) == source or data == self.keys[link].tagged(data[: -codec.TAG_BYTES])
 
     def is_in(self, spells, kind, seat, t):
         """Whether the seat's line has an outage, or a spike, at that time. Draws the next when one is over."""
@@ -185,7 +184,9 @@ class Proxy:
                 run["body"]["spans"][0]["value"] ^= 1
                 message = self.binding.signed_bytes("run", sender, run["body"])
                 run["signature"] = SigningKey(self.seeds[sender]).sign(message).signature.hex()
-        return self.tagged(data[: codec.HEADER_BYTES] + b"".join(map(codec.PART.write, parts)), sender, receiver)
+        key = self.keys[sender, receiver]
+        data = key.tagged(data[: codec.HEADER_BYTES] + b"".join(map(codec.PART.write, parts)))
+        return codec.opened(data, key.crypt(data))
 
     def start(self):
         """START, from the latest precommit for a start."""

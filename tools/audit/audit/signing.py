@@ -2,8 +2,11 @@
 
 from collections import defaultdict
 from functools import lru_cache
+from typing import NamedTuple
 
 from blake3 import blake3
+from cryptography.hazmat.primitives.ciphers import Cipher
+from cryptography.hazmat.primitives.ciphers.algorithms import ChaCha20
 from nacl.bindings import crypto_scalarmult
 from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey, VerifyKey
@@ -75,7 +78,8 @@ class Binding:
         theirs = VerifyKey(bytes.fromhex(self.keys[receiver])).to_curve25519_public_key()
         shared = crypto_scalarmult(bytes(SigningKey(seed).to_curve25519_private_key()), bytes(theirs))
         material = codec.U32.write(codec.VERSION) + shared + self.race + bytes([sender, receiver])
-        return blake3(material, derive_key_context="skidline link").digest()
+        contexts = "skidline link", "skidline link cipher"
+        return LinkKey(*(blake3(material, derive_key_context=context).digest() for context in contexts))
 
     def claim_holds(self, claim):
         seat, run = claim["run"]["seat"], claim["run"]["body"]
@@ -120,5 +124,21 @@ def streams(claims):
     return dict(signed)
 
 
-def tag(key, body):
-    return blake3(body, key=key).digest(codec.TAG_BYTES)
+class LinkKey(NamedTuple):
+    """The two keys of one direction. Its methods take and give datagrams with long headers."""
+
+    for_tags: bytes
+    for_parts: bytes
+
+    def tagged(self, body):
+        return body + blake3(body, key=self.for_tags).digest(codec.TAG_BYTES)
+
+    def crypt(self, datagram):
+        """Encrypts the parts of a tagged datagram, or decrypts them."""
+        header, rest = datagram[: codec.HEADER_BYTES], datagram[codec.HEADER_BYTES :]
+        parts, tag = rest[: -codec.TAG_BYTES], rest[-codec.TAG_BYTES :]
+        if not parts:
+            return datagram
+        # OpenSSL takes the block counter with the nonce.
+        stream = Cipher(ChaCha20(self.for_parts, bytes(4) + header[2:] + tag), None).encryptor()
+        return header + stream.update(parts) + tag

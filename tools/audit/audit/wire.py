@@ -14,7 +14,7 @@ from . import codec
 from .log import Invalid, Log
 from .record import SECOND, only
 from .roll import Roll
-from .signing import Binding, digest, ed25519, streams, tag
+from .signing import Binding, digest, ed25519, streams
 
 CHECKS = []
 
@@ -184,8 +184,7 @@ def datagrams_are_well_formed(wire):
     yield from wire.malformed
     stamps = {}
     for _, sender, receiver, data in wire.datagrams:
-        body, its_tag = data[: -codec.TAG_BYTES], data[-codec.TAG_BYTES :]
-        if len(codec.as_sent(data)) > 548 or tag(wire.keys[sender, receiver], body) != its_tag:
+        if len(codec.as_sent(data)) > 548 or wire.keys[sender, receiver].tagged(data[: -codec.TAG_BYTES]) != data:
             yield f"seat {sender} sent {len(data)} bytes, or a bad tag"
         link, stamp = (sender, receiver, data[1:5]), int.from_bytes(data[5:9], "little")
         if not 0 < (stamp - stamps.get(link, stamp - 1)) % 2**32 < 2**31:

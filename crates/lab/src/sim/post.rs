@@ -7,10 +7,12 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use skidline_sync::wire::Parts;
 use skidline_sync::{Node, PerSeat, Seat, Time};
 
 use super::VirtualMachine;
 use super::views::{Host, Views};
+use super::wiretap::Wiretap;
 use crate::network::{Lane, Network, Queue};
 use crate::plan::Plan;
 use crate::racer::Racer;
@@ -30,6 +32,14 @@ pub struct Packet<'a> {
     pub from: Seat,
     pub to: Seat,
     pub bytes: &'a [u8],
+    parts: Option<&'a Parts>,
+}
+
+impl Packet<'_> {
+    /// What it says, unless its link's key doesn't open it.
+    pub fn parts(&self) -> Option<Parts> {
+        self.parts.cloned()
+    }
 }
 
 /// What a tap does with a datagram.
@@ -87,7 +97,7 @@ type Observer<'a> = dyn FnMut(&Racer<VirtualMachine>, Time) -> usize + 'a;
 type Probe<'a> = dyn FnMut(&Node, &[u8]) + 'a;
 
 pub(super) struct Post<'a> {
-    pub tap: Option<Box<Tap<'a>>>,
+    pub tap: Option<(Box<Tap<'a>>, Wiretap)>,
     pub probe: Option<Box<Probe<'a>>>,
     pub observer: Option<Box<Observer<'a>>>,
     pub racing_since: Option<Time>,
@@ -174,8 +184,17 @@ impl Post<'_> {
             return self.recycle(bytes);
         }
         let racing_for = self.racing_since.map(|since| sent - since);
-        let packet = Packet { sent, racing_for, from: from.seat, to, bytes: &bytes };
-        let passage = self.tap.as_mut().map_or(Passage::Pass, |tap| tap(packet));
+        let passage = self.tap.as_mut().map_or(Passage::Pass, |(tap, wiretap)| {
+            let parts = wiretap.open(from.seat, to, &bytes);
+            tap(Packet {
+                sent,
+                racing_for,
+                from: from.seat,
+                to,
+                bytes: &bytes,
+                parts: parts.as_ref(),
+            })
+        });
         let mut carry = |lane, bytes: &[u8]| {
             for delivery in network.send(sent, to, bytes.len(), lane) {
                 for twin in 0..self.inboxes.len() {

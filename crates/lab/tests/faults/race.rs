@@ -10,7 +10,7 @@ use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{Finished, Packet, Passage, Sim};
 use skidline_lab::trace::{Entry, Outcome, Ruling};
-use skidline_sync::wire::{Part, Parts};
+use skidline_sync::wire::Part;
 use skidline_sync::{Change, Frame, LoadReason, Seat, Seats};
 
 /// Two regions 40 ms apart, with some jitter and loss.
@@ -44,7 +44,7 @@ pub fn plans(name: &str, seeds: u64) -> impl Iterator<Item = Plan> + use<> {
 
 /// What a datagram says.
 pub fn parts(packet: Packet) -> Vec<Part> {
-    Parts::of(packet.bytes).unwrap().collect()
+    packet.parts().unwrap().collect()
 }
 
 pub struct Race {

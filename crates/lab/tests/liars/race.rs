@@ -11,7 +11,7 @@ use skidline_lab::scenario::{Lie, Scenario};
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{Finished, Packet, Passage, Sim};
 use skidline_lab::trace::Entry;
-use skidline_sync::wire::{LinkKey, Message, Part, Parts, Ruling, SigningContext};
+use skidline_sync::wire::{LinkKey, Message, Part, Ruling, SigningContext};
 use skidline_sync::{Certified, Change, Frame, LoadReason, Outcome, PerSeat, RaceResult};
 use skidline_sync::{Game, Seat, Seats};
 
@@ -169,7 +169,7 @@ impl Race {
         mut banned: impl FnMut(Packet, &Part) -> bool,
     ) -> Race {
         Race::tapped(plan(keys, seconds, seed, faults), |packet| {
-            let mut parts = Parts::of(packet.bytes).unwrap();
+            let mut parts = packet.parts().unwrap();
             if parts.any(|part| banned(packet, &part)) { Passage::Drop } else { Passage::Pass }
         })
     }

@@ -10,7 +10,7 @@ use skidline_lab::scenario::Lie;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{Finished, Passage, Sim};
 use skidline_lab::trace::Entry;
-use skidline_sync::wire::{Header, Message, Packet, Part, Parts, encode};
+use skidline_sync::wire::{Header, Message, Packet, Part, encode};
 use skidline_sync::{Change, PerSeat, RaceResult, Roster, Seat, SecretKey, Time};
 
 use crate::race::{
@@ -85,7 +85,7 @@ fn overhear(plan: &Plan, listener: Seat) -> (Finished, Script) {
     let (mut seen, mut heard) = (HashSet::new(), VecDeque::new());
     let mut sim = Sim::new(plan);
     sim.tap(|packet| {
-        let parts = Parts::of(packet.bytes).unwrap();
+        let parts = packet.parts().unwrap();
         let signed = |part: &Part| {
             matches!(
                 part,

@@ -1,4 +1,4 @@
-//! Datagrams: a short header, any number of parts, and a tag that only the two ends can make.
+//! Datagrams: a short header, any number of encrypted parts, and a tag that only the two ends can make.
 
 mod bits;
 mod packed;
@@ -6,9 +6,11 @@ mod packed;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::protocol::chain::ChainLink;
 use crate::protocol::checkpoint::CheckpointCertificate;
+use crate::protocol::cipher::{Cipher, TAG};
 use crate::protocol::log::Entry;
 use crate::protocol::mark::{Term, Terms};
 use crate::protocol::message::Message;
@@ -22,8 +24,6 @@ use crate::{Bytes, Frame, MAX_SEATS, PROTOCOL_VERSION, PerSeat, Seat, Seats, Sec
 pub const MAX_DATAGRAM: usize = 1200;
 /// None that this library sends is: every path takes 576 bytes with their headers.
 pub const SAFE_DATAGRAM: usize = 548;
-/// `docs/threat-model.md` works out what it takes to forge one.
-const TAG: usize = 5;
 
 /// Sixty-four microseconds, the unit of [`Header::stamp`].
 pub const STAMP_US: u64 = 64;
@@ -248,7 +248,7 @@ impl Held {
 
 /// The secret of one direction of one link. Each version has its own, so no peer reads another's datagrams.
 #[derive(Clone)]
-pub struct LinkKey([u8; 32]);
+pub struct LinkKey(Cipher);
 
 impl LinkKey {
     /// The keys for what `me` sends to `peer`, and for what it receives from it.
@@ -260,38 +260,24 @@ impl LinkKey {
     ) -> Option<[LinkKey; 2]> {
         let shared = key.shared_with(&context.roster().key(peer)?);
         let derive = |from: Seat, to: Seat| {
-            LinkKey(blake3::derive_key(
-                "skidline link",
-                &encode(&(PROTOCOL_VERSION, shared, context.race(), from, to)),
-            ))
+            LinkKey(Cipher::new(&encode(&(PROTOCOL_VERSION, shared, context.race(), from, to))))
         };
         Some([derive(me, peer), derive(peer, me)])
-    }
-
-    /// It is over the long header, whichever is sent.
-    fn tag(&self, header: &Header, parts: &[u8]) -> Bytes<TAG> {
-        blake3::Hasher::new_keyed(&self.0).update(&header.long()).update(parts).finalize().into()
     }
 
     /// The receipt for the gossip with this id. It differs by link, so that nobody can make two
     /// messages whose receipts match everywhere.
     pub fn receipt(&self, id: &Bytes<16>) -> Bytes<4> {
-        let mut bytes = [0xff; 17];
-        bytes[1..].copy_from_slice(&id.0);
-        blake3::keyed_hash(&self.0, &bytes).into()
+        self.0.print(&id.0).into()
     }
 
     /// The header and parts of `datagram`, if this key made its tag. `last` is as for [`Header::of`].
-    pub fn open<'a>(
-        &self,
-        datagram: &'a [u8],
-        last: Option<Header>,
-    ) -> Option<(Header, Parts<'a>)> {
-        let (header, parts) = (Header::of(datagram, last)?, Parts::of(datagram)?);
-        let pairs = self.tag(&header, parts.0).0.into_iter().zip(datagram.last_chunk::<TAG>()?);
-        // It takes as long whichever byte is wrong.
-        let wrong = pairs.fold(0, |wrong, (ours, theirs)| wrong | ours ^ theirs);
-        (wrong == 0).then_some((header, parts))
+    pub fn open(&self, datagram: &[u8], last: Option<Header>) -> Option<(Header, Parts)> {
+        let header = Header::of(datagram, last).filter(|_| datagram.len() <= MAX_DATAGRAM)?;
+        let rest = datagram.get(Packet::header_len(*datagram.first()? >= 0x80)..)?;
+        let (sealed, tag) = rest.split_last_chunk()?;
+        let mut parts = Parts::new(sealed);
+        self.0.open(&header.long(), &mut parts.bytes, tag).then_some((header, parts))
     }
 }
 
@@ -301,22 +287,23 @@ pub fn claimed_sender(datagram: &[u8]) -> Option<Seat> {
 }
 
 /// The parts of a datagram, up to the first that doesn't parse.
-pub struct Parts<'a>(&'a [u8]);
+#[derive(Clone, Debug)]
+pub struct Parts {
+    bytes: SmallVec<[u8; SAFE_DATAGRAM]>,
+    read: usize,
+}
 
-impl Parts<'_> {
-    /// Those of `datagram`, whose tag is not looked at.
-    pub fn of(datagram: &[u8]) -> Option<Parts<'_>> {
-        let header = Packet::header_len(*datagram.first()? >= 0x80);
-        let parts = datagram.get(header..datagram.len().checked_sub(TAG)?)?;
-        (datagram.len() <= MAX_DATAGRAM).then_some(Parts(parts))
+impl Parts {
+    fn new(bytes: &[u8]) -> Parts {
+        Parts { bytes: SmallVec::from_slice(bytes), read: 0 }
     }
 }
 
-impl Iterator for Parts<'_> {
+impl Iterator for Parts {
     type Item = Part;
     fn next(&mut self) -> Option<Part> {
-        let (part, rest) = Part::unpack(self.0)?;
-        self.0 = rest;
+        let (part, rest) = Part::unpack(&self.bytes[self.read..])?;
+        self.read = self.bytes.len() - rest.len();
         Some(part)
     }
 }
@@ -381,7 +368,8 @@ impl Packet {
     pub fn split(&mut self) -> Vec<Packet> {
         let len = std::mem::replace(&mut self.len, Self::HEADER);
         let mut packets: Vec<Packet> = Vec::new();
-        for part in Parts(&self.bytes[Self::HEADER..len]).flat_map(|it| fragments(it.packed())) {
+        for part in Parts::new(&self.bytes[Self::HEADER..len]).flat_map(|it| fragments(it.packed()))
+        {
             if packets.last().is_none_or(|last| last.len() + part.len() > SAFE_DATAGRAM) {
                 packets.push(Packet::default());
             }
@@ -398,11 +386,12 @@ impl Packet {
     /// The same, with a header that may be short if the receiver has lately had another of this life.
     pub fn authenticate_with(&mut self, header: &Header, is_short: bool, key: &LinkKey) -> &[u8] {
         let len = std::mem::replace(&mut self.len, Self::HEADER);
-        let tag = key.tag(header, &self.bytes[Self::HEADER..len]);
+        // The tag is over the long header, whichever is sent.
+        let tag = key.0.seal(&header.long(), &mut self.bytes[Self::HEADER..len]);
         let start = Self::HEADER - Self::header_len(is_short);
         let written: &[u8] = if is_short { &header.short() } else { &header.long() };
         self.bytes[start..Self::HEADER].copy_from_slice(written);
-        self.bytes[len..len + TAG].copy_from_slice(&tag.0);
+        self.bytes[len..len + TAG].copy_from_slice(&tag);
         &self.bytes[start..len + TAG]
     }
 }
