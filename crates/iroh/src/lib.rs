@@ -12,6 +12,7 @@ mod mesh;
 mod node;
 mod quic;
 mod tunnel;
+mod worker;
 
 pub use iroh;
 pub use links::{Links, Path};

@@ -38,6 +38,7 @@ pub struct Links {
 struct Link {
     /// The one to send on is last.
     connections: Vec<Connection>,
+    has_connected: bool,
     waiting: VecDeque<(Time, usize, Bytes)>,
 }
 
@@ -60,11 +61,17 @@ impl Links {
         self.lock()[seat].connections.last().cloned()
     }
 
+    /// Whether there has ever been a connection to `seat`.
+    pub(crate) fn has_reached(&self, seat: Seat) -> bool {
+        self.lock()[seat].has_connected
+    }
+
     /// Uses `connection` for `seat` until it closes. The newest wins: the seat may have restarted.
     pub(crate) async fn carry(&self, seat: Seat, connection: Connection) {
         let id = connection.stable_id();
         {
-            let connections = &mut self.lock()[seat].connections;
+            let Link { connections, has_connected, .. } = &mut self.lock()[seat];
+            *has_connected = true;
             connections.push(connection.clone());
             if connections.len() > MOST_CONNECTIONS {
                 connections.remove(0).close(0u8.into(), b"replaced");

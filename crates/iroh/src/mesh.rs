@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use iroh::endpoint::Connection;
 use iroh::{Endpoint, EndpointAddr, EndpointId};
-use skidline_net::{Arrival, Transport, now};
+use skidline_net::{Arrival, FOR_THE_PLAYER, Transport, now};
 use skidline_sync::{Roster, Seat, Wake};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
@@ -21,6 +21,8 @@ use crate::{Links, Node};
 const REDIAL: Duration = Duration::from_millis(200);
 /// A fresh dial is quicker than QUIC's ever longer waits for an answer.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a seat may go unreached from the start, before the player is told: two dials and a bit.
+const NO_PATH: Duration = Duration::from_secs(7);
 
 /// A [`Transport`] over iroh. Only the keys in the roster can connect to it.
 pub struct Mesh {
@@ -43,6 +45,8 @@ impl Mesh {
         for address in addresses {
             if let Some(seat) = seat_of(roster, address.id).filter(|&seat| seat != me) {
                 let address = node.safe_to_dial(address.clone());
+                let has_relay = address.relay_urls().next().is_some();
+                tasks.spawn_on(tell_of_no_path(links.clone(), seat, has_relay), node.runtime());
                 let dial = dial(
                     links.clone(),
                     node.endpoint.clone(),
@@ -76,6 +80,22 @@ async fn answer(links: Arc<Links>, roster: Roster, racers: Arc<Mutex<mpsc::Recei
             let links = links.clone();
             carriers.spawn(async move { links.carry(seat, connection).await });
         }
+    }
+}
+
+/// The race itself tells of a seat that was reached and is then lost.
+async fn tell_of_no_path(links: Arc<Links>, seat: Seat, has_relay: bool) {
+    sleep(NO_PATH).await;
+    if !links.has_reached(seat) {
+        let why = match has_relay {
+            true => {
+                "directly or through the relay. It is not running, or one of you can't reach the relay"
+            }
+            false => {
+                "and no relay to try. It is not running, or a router or firewall is in the way"
+            }
+        };
+        tracing::warn!(target: FOR_THE_PLAYER, "there is no path to seat {seat}, {why}");
     }
 }
 

@@ -9,19 +9,22 @@ use iroh::dns::DnsResolver;
 use iroh::endpoint::{BindOpts, Connection, presets};
 use iroh::tls::CaTlsConfig;
 use iroh::{Endpoint, EndpointAddr, RelayMap, RelayMode, RelayUrl, TransportAddr};
+use skidline_net::FOR_THE_PLAYER;
 use skidline_sync::SecretKey;
-use tokio::runtime::{self, Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::{Mutex, mpsc};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::quic;
 use crate::tunnel::{self, Mending};
+use crate::worker::Worker;
 
 pub(crate) const RACE_ALPN: &[u8] = b"skidline/race/1";
 const LOBBY_ALPN: &[u8] = b"skidline/lobby/1";
 /// Connections that nobody has taken up yet. Any more are closed, and their owners try again.
 const BACKLOG: usize = 16;
 const GOODBYE: Duration = Duration::from_millis(500);
+const THROTTLING_CHECK: Duration = Duration::from_secs(1);
 
 /// Who introduces the players, and carries the datagrams of pairs that can't reach each other.
 ///
@@ -70,11 +73,14 @@ pub struct Node {
     relay: Relay,
     /// For a node that hides its address, the only relays that may learn it.
     confidants: Option<RelayMap>,
-    runtime: Runtime,
+    runtime: Worker,
 }
 
 impl Node {
     /// Binds the sockets and starts a thread.
+    ///
+    /// Async code may call it too. It blocks for a moment, as [`reach_relay`](Node::reach_relay) does for its
+    /// patience, and dropping a node for half a second at most.
     pub fn bind(key: &SecretKey, relay: &Relay) -> io::Result<Node> {
         Node::open(key, relay, None)
     }
@@ -96,8 +102,7 @@ impl Node {
     }
 
     fn open(key: &SecretKey, relay: &Relay, confidants: Option<RelayMap>) -> io::Result<Node> {
-        let runtime =
-            runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let runtime = Worker::start()?;
         let mut builder = Endpoint::builder(presets::Minimal)
             .secret_key(iroh::SecretKey::from_bytes(&key.expose_seed()))
             .alpns(vec![RACE_ALPN.into(), LOBBY_ALPN.into()])
@@ -125,7 +130,8 @@ impl Node {
         }
         let endpoint = runtime.block_on(builder.bind()).map_err(io::Error::other)?;
         let [(to_race, racers), (to_lobby, guests)] = [(); 2].map(|()| mpsc::channel(BACKLOG));
-        runtime.spawn(accept(endpoint.clone(), to_race, to_lobby));
+        runtime.handle().spawn(accept(endpoint.clone(), to_race, to_lobby));
+        runtime.handle().spawn(tell_of_throttling(endpoint.clone(), relay.clone()));
         Ok(Node {
             endpoint,
             racers: Arc::new(Mutex::new(racers)),
@@ -205,6 +211,26 @@ fn usual_addresses(key: &SecretKey) -> Vec<SocketAddr> {
         .into_iter()
         .filter(|it| UdpSocket::bind(it).is_ok())
         .collect()
+}
+
+/// A relay throttles by not reading, which to the race looks like rivals who are slow to answer.
+async fn tell_of_throttling(endpoint: Endpoint, relay: Relay) {
+    let name = match relay {
+        Relay::None => return,
+        Relay::Public => "the public relay".into(),
+        Relay::At { url, .. } => format!("the relay at {url}"),
+    };
+    let mut told = 0;
+    loop {
+        sleep(THROTTLING_CHECK).await;
+        let times = endpoint.metrics().socket.relay_conns_ratelimited.get();
+        if std::mem::replace(&mut told, times) < times {
+            tracing::warn!(
+                target: FOR_THE_PLAYER,
+                "{name} limits how fast you may send, so a race through it may stall or get no result. Use a relay with a higher limit"
+            );
+        }
+    }
 }
 
 async fn accept(

@@ -5,6 +5,10 @@ use std::net::SocketAddr;
 
 use skidline_sync::{Seat, Time, Wake};
 
+/// The `tracing` target of warnings that name a cause which the race can't see, such as a relay that throttles.
+/// They are rare and in plain words, so a game may show them as they are.
+pub const FOR_THE_PLAYER: &str = "skidline::player";
+
 /// A datagram as it came in. Nothing about it is trusted yet.
 #[derive(Clone, Copy, Debug)]
 pub struct Arrival<'a, Source> {

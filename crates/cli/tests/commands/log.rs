@@ -41,3 +41,15 @@ fn both_sides_of_a_duel_say_why_a_restart_ended_it() {
     assert!(said.contains("ended: no quorum without seat 1 me=0"), "{said}");
     assert!(said.contains("ended: no quorum is left to let this process in me=1"), "{said}");
 }
+
+#[test]
+fn a_peer_says_unasked_which_seat_is_on_the_other_version_of_ip() {
+    let (bench, host) = (Bench::new(), crate::by_hand::host());
+    let [a, b, c] = [0, 1, 2].map(|it| bench.ok(&format!("keygen {it}.key")).trim().to_owned());
+    bench.ok(&format!("roster --can-run-twice {a}@{host}:7391 {b}@{host}:7392 {c}@[::1]:7393"));
+    let mut peer = bench.command("peer --roster roster.json --key 0.key --data 0");
+    let _peer = Running::spawn(peer.stderr(File::create(bench.path("log")).unwrap()));
+    let why = "warning: seat 2 is at the IPv6 address [::1]:7393, which this IPv4 socket at";
+    crate::wait_until("it says why", || bench.read("log").contains(why));
+    assert!(!bench.read("log").contains("seat 1"), "{}", bench.read("log"));
+}
