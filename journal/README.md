@@ -27,6 +27,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | **For a studio** | [api](api.md), [own-game](own-game.md), [engines](engines.md) | The interface, its errors, and Bevy, C and C#. |
 | | [nat](nat.md), [ports](ports.md), [disks](disks.md) | Home routers, Windows and ARM, and no disk on a race's threads. |
 | | [replays](replays.md), [window](window.md) | Replays, the report and the game's window. |
+| | [encryption](encryption.md), [ice](ice.md) | A cipher whose nonce follows from the datagram, and the design of a transport that costs what plain UDP does. |
 | | [webrtc](webrtc.md), [page](page.md) | Data channels with an introducer that can't speak for anyone, and a seat on a page's one thread. |
 | | [watching](watching.md) | Spectators get what the racers signed, in the time for which an uplink is idle. |
 | **Ranked play** | [ranked](ranked.md) | Draws, teams, one identity for a result, a record of a race that broke off, and hiding an address. |
