@@ -4,7 +4,7 @@ import re
 from collections import defaultdict
 from contextlib import suppress
 from functools import cached_property
-from itertools import permutations
+from itertools import chain, permutations
 from math import inf
 from typing import NamedTuple
 
@@ -344,7 +344,7 @@ def uploads_are_not_understated(wire):
 def secrets_stay_secret(wire):
     scalars = [bytes(SigningKey(seed).to_curve25519_private_key()) for seed in wire.seeds]
     outputs = {**wire.outputs, "a datagram": b"".join(datagram.data for datagram in wire.datagrams)}
-    for secret in (secret[1:17] for secret in [*wire.seeds, *scalars, *wire.keys.values()]):
+    for secret in (secret[1:17] for secret in [*wire.seeds, *scalars, *chain(*wire.keys.values())]):
         for name, output in outputs.items():
             if secret in output or secret.hex().encode() in output:
                 yield f"a secret is in {name}"
