@@ -52,3 +52,24 @@ The session keeps to its own upload budget, so nothing is lost by turning QUIC's
   direct and relayed links, and `Node::address` now always names the relay.
 
 Not tested: the public relays, IPv6, and routers other than Linux's. Port mapping (UPnP) is off.
+
+## Fewer acknowledgements
+
+QUIC acknowledges every second packet, and at once after a gap. Most of those go in packets of their own, about 115 kbit/s of a `metro` player's 521. No datagram is ever resent, so each end now
+asks for one in 20 packets or 250 ms, and for none after a gap. `noq` holds none for over a round trip or 25 ms, whichever is longer, so near links gain nothing.
+
+These are the first player's kbit/s up, with Ethernet's headers, from `HIDING=0 DELAY_MS=… LOSS=… .ci/nat cost`. Each pair of runs was made side by side, on a machine that was too busy for CPU figures to mean anything.
+
+| round trip; loss on each home's line | before | after |
+|---|---|---|
+| 20 ms; none | 573, 572, 569 | 572, 579, 566 |
+| 120 ms; 1% | 630, 621, 648 | 511, 535, 529 |
+
+The first player stalled 0.04% in one run before, and not at all in the rest. An earlier trial on `metro` itself gave 521 and 480 kbit/s in IP packets. [ice.md](ice.md) has what else was tried, and what would do better.
+
+## Saying the cause
+
+A relay throttles by not reading. With five seats behind one that took 40 kB/s from each, there was no result, and the screen said that the players could not agree. A roster with IPv4 and IPv6 gave only "no quorum".
+
+The transports now warn under one `tracing` target, `FOR_THE_PLAYER`, which the programs always print. A new `Obstacle` would have had to pass through the core, which knows of no relays or addresses, and through each binding. iroh
+tells of throttling only in its log and its metrics. The metric is read, since the wording of a log may change. It is not shown in the window, and nothing sends less because of it.

@@ -10,6 +10,7 @@ mod cipher;
 pub mod greeting;
 pub mod halts;
 pub mod join_request;
+pub mod late_proof;
 pub mod lineup;
 pub mod log;
 pub mod mark;
