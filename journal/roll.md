@@ -50,8 +50,8 @@ inputs, and because the quorum shrinks with a removal. Nothing waits for a recor
 ## One start
 
 Seats that have all lost their disks can't tell a second start from a first. So the roster names each seat's first *life*,
-which only a running process knows, and no other life may help to start. A roster that is made beforehand can't; there
-`start_by` only narrows the time in which it can happen.
+which only a running process knows, and no other life may help to start. A roster that is made beforehand can't, and is
+[not raced](bugs/W1-a-race-is-run-twice.md). `start_by` only tells a league when a race that has not begun never will.
 
 ## What it costs
 

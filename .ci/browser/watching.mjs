@@ -148,11 +148,13 @@ export async function leagueLinks() {
 }
 
 async function bridge(page) {
-  const keys = [0, 1].map((seat) => `${sh(`${skidline} keygen ${out}/${seat}.key`)}@${HERE}:700${seat}`);
-  sh(`${skidline} roster --can-run-twice ${keys.join(" ")} --out ${out}/roster.json`);
+  for (const seat of [0, 1]) sh(`${skidline} keygen ${out}/${seat}.key`);
   const browser = await chromium();
   const flags = (seat) => [`--key=${out}/${seat}.key`, `--roster=${out}/roster.json`, `--data=${out}/${seat}`, `--feed=${HERE}:0`, "--seconds=30"];
-  const [peer] = [0, 1].map((seat) => program(`peer${seat}`, [skidline, "peer", ...flags(seat)]));
+  const peers = [0, 1].map((seat) => program(`peer${seat}`, [skidline, "peer", "--announce", `--listen=${HERE}:700${seat}`, ...flags(seat)]));
+  const entries = await Promise.all(peers.map((it) => it.says(/\w+\+\w+@\S+(?=\n)/)));
+  sh(`${skidline} roster ${entries.join(" ")} --out ${out}/roster.json`);
+  const [peer] = peers;
   const relay = program("relay", [skidline, "watch", await peer.says(/skidline:watch=\S+/), "--headless", `--server=${page}`]);
   await relay.says(/Watching from frame/);
   await sleep(5000);

@@ -80,8 +80,8 @@ fn session(roster: &Roster, seat: Seat, life: Life, last: Frame, now: Time) -> S
 impl Table {
     pub fn new(race: &str, seats: usize, last: Frame) -> Table {
         let keys: Vec<_> = Seats::first(seats).iter().map(|seat| key(seat).public()).collect();
-        let (roster, now) =
-            (Roster::that_can_run_twice(race, &keys).expect("good keys"), Time(1_000_000));
+        let lives: Vec<_> = Seats::first(seats).iter().map(first_life).collect();
+        let (roster, now) = (Roster::new(race, &keys, &lives).expect("good keys"), Time(1_000_000));
         let start = |seat| session(&roster, seat, first_life(seat), last, now);
         let sessions = roster.seats().iter().map(start).collect();
         let (dead, overheard, in_flight) = Default::default();

@@ -1,6 +1,6 @@
 # R9. Three of four can't start
 
-**State:** fixed in part. **Found by:** a tester, and the search.
+**State:** fixed. **Found by:** a tester, and the search.
 
 ## How it showed
 
@@ -8,17 +8,16 @@ One of four never came, and the rest had no race, though the documents said that
 
 ## Cause
 
-With no first lives the start takes a majority and one more, so that two starts have more seats in common that remember the first. Among four that is everyone.
+With no first lives the start took a majority and one more, so that two starts had more seats in common that remember the first. Among four that is everyone.
 The checker and two documents had rounded it to three quarters, which is too few among four and too many among seven.
 
 ## Fix
 
-Rosters now have first lives, and start with an ordinary quorum. For those that ask to have none, the documents and the checker give the protocol's numbers.
-The rule stays: with three of four, one liar and one lost disk would start a race twice.
+Every roster that is raced [has first lives](W1-a-race-is-run-twice.md), and starts with an ordinary quorum. The larger one is deleted.
 
 ## Tests
 
-`three_of_four_start_with_no_first_lives` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+The row `three-of-four-start` of `crates/lab/tests/bugs/table.rs`.
 
 ## Cost
 

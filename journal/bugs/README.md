@@ -7,9 +7,9 @@ One page for each: how it showed, what caused it, what was done, which test show
 
 | bug | state | cost |
 |---|---|---|
-| [W1. A race is run twice, and two results verify](W1-a-race-is-run-twice.md) | fixed in part: for every roster that is made the default way, and not for one with no first lives | No time in a race, and no change to the wire |
+| [W1. A race is run twice, and two results verify](W1-a-race-is-run-twice.md) | fixed | No time in a race |
 | [W2. A quorum that sleeps times out those who stayed awake](W2-a-suspend-is-a-pause.md) | fixed | After a suspend, that process's trace is ahead of the machine's monotonic clock by the time that it slept |
-| [W2. A seat that never failed gave up, and was ranked last](W2-ranked-last-for-giving-up.md) | fixed in part: for every roster that names first lives | Giving up takes 60 s, and not 30 to 35 |
+| [W2. A seat that never failed gave up, and was ranked last](W2-ranked-last-for-giving-up.md) | fixed | Giving up takes 60 s, and not 30 to 35 |
 | [W3. A sound seat was removed as divergent after one equivocation](W3-misled-seat-removed.md) | fixed, but for [W14](W14-fork-to-a-leaver.md) and [X6](X-no-fix.md) | A death at the line delays the result by the window: 10.2 s, where it was 1.6 |
 | [W4. Settled frames were undone](W4-settled-frames-undone.md) | fixed, but for [X5](X-no-fix.md) | Lag goes from 8 frames to 12 on `world` and 16 on `edge`; without `strict` it was 11 and 10 when that was tried |
 | [W5. One key could sign any ranking once the others had left](W5-one-key-writes-the-ending.md) | fixed | `Record` has a new field |
@@ -155,7 +155,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R6. A seat that was back in time stayed out](R6-back-in-time-and-kept-out.md) | fixed | Liars can have an admission every 2 s, and not every 16, so they can make a result's log grow faster |
 | [R7. The bench keeps an honest seat out for too long](R7-kept-on-the-bench.md) | fixed in part | A cheater with a lag switch looks like a line with outages, so it now gets a new chance every 4 s, where that was 16 s and then 64 |
 | [R8. A steady seat lost an input, or was put out](R8-steady-seat-put-out.md) | fixed in part | A few more bytes for a second after each return |
-| [R9. Three of four can't start](R9-three-of-four-can-not-start.md) | fixed in part | None |
+| [R9. Three of four can't start](R9-three-of-four-can-not-start.md) | fixed | None |
 | [R10. A full uplink now stalls the race](R10-full-uplinks-stall.md) | open |  |
 | [R20. Eight seats were alive, and the race stood for good](R20-halt-that-nobody-can-reach.md) | fixed | A peer whose game hitches stops being a witness half a second sooner |
 | [R22. A new process that never heard a quorum can't help to strike](R22-new-process-may-not-halt.md) | open |  |

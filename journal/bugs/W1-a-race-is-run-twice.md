@@ -1,6 +1,6 @@
 # W1. A race is run twice, and two results verify
 
-**State:** fixed in part: for every roster that is made the default way, and not for one with no first lives. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 
@@ -18,26 +18,25 @@ The processes come first. Each draws a life and announces it, and the roster nam
 
 - `Roster::new` takes the first lives. `draw_first_life` draws one, and `Player::join` uses it once, as the C interface already did.
 - `peer --announce` prints its entry and waits for the roster. `roster` takes the entries. A fleet has one more step, `fleet roster`.
-- The old kind is `Roster::that_can_run_twice`, `--can-run-twice`, or `"can_run_twice": true` in a file. `Player` and C refuse a file that has neither that nor first lives.
-- A scenario can ask for that kind, and the search draws it for one race in eight, from dice of its own.
+- A session refuses a roster with no first lives, so every program and binding does. Such a file is still read, to verify and replay what was saved.
 
-**`skidline peer` still takes a roster with only `race` and `keys`**, and warns of what it risks. The documented format promises that to outside programs, which
-write the roster first and then launch. For such a roster no fix exists: kill everyone after the result, put the disks back, and launch again.
-So `peer`, and `fleet run` through it, is the one place where the weaker kind is raced without being asked for by name. Refusing it there would stop those programs, and mend no race: with the flag, it can still run twice.
+For such a roster no fix exists: kill everyone after the result, put the disks back, and launch again. Version 4 kept it for whoever asked by name, and `peer` took
+it with a warning, since outside programs wrote the roster first. In 550 races of real processes it gave the only second results, so a warning was no fix.
 
-The note of the start beside the key stays, for those rosters only. It costs an empty file, and closes the likeliest case, in which the data folders
-are lost and the keys are not. The note now goes by the keys as well as the name, and the last release's note is still heeded.
+These served only that kind, and went with it: the larger quorum for the start, the note that a race has begun (in the data folder and beside the key), the lobby's fresh wait for a seat's
+second and third life, the rule that any life will do at the start for a seat that asked with three, and the lie `old_requests`. Two things had come to rest on the note.
+A new process waits longer for a slow disk's result if the race was run there, and now learns that from `race.json`. And `tools/rig` timed faults from it, and now goes by the log.
+`start_by` stays, since a league needs to know when a race that has not begun never will.
 
 ## Tests
 
-In `crates/cli/tests/commands`: `one_start.rs`, and in `folders.rs` the last release's note and a race on full disks. In `crates/net/tests/join.rs`:
-`players_that_have_lost_their_disks_do_not_start_the_race_again` and the refusal. What is left is `known_issues.rs`,
-`a_roster_with_no_first_lives_has_one_result_though_every_disk_is_lost`, which is the same race with a hand-written roster, and is expected to fail.
+In `crates/cli/tests/commands`: `one_start.rs`, and in `folders.rs` a race on full disks. In `crates/net/tests/join.rs`:
+`players_that_have_lost_their_disks_do_not_start_the_race_again` and the refusal. In the simulator: `a_race_is_not_run_twice`.
 
 ## Cost
 
-No time in a race, and no change to the wire. A race by hand has its steps in another order, and a fleet needs two more copies. A roster is of no use once
-too many of its processes have died before the start. `Roster::new` has a third argument, and a C game must name first lives or ask for the risk.
+No time in a race. A race by hand has its steps in another order, an outside program must read a line from each peer before it writes the roster, and a fleet needs two more copies.
+A roster is of no use once too many of its processes have died before the start. A fleet's host that can't write its entry can't race.
 
 ## What failed
 

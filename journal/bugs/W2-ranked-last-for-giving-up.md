@@ -1,6 +1,6 @@
 # W2. A seat that never failed gave up, and was ranked last
 
-**State:** fixed in part: for every roster that names first lives. **Found by:** a tester, and two reviews.
+**State:** fixed. **Found by:** a tester, and two reviews.
 
 ## How it showed
 Five of eight were paused for 31 s. The other three gave up. The five woke, timed them out, and signed a result with those three last.
@@ -15,20 +15,19 @@ Those who stay keep the promise, and not those who go. Resignations and the free
 - Each peer keeps the longest that another can have waited, its own pauses and suspends included (`finish/lookback.rs`). From 57 s it votes for no time-out of a seat that it had heard and
   that has not raced since, nor for a finish while that seat is missing.
 - Meanwhile it admits no new process, which would know nothing of this. One that comes sooner takes the wait over from the others' reports, in the place of a field that nobody read any more.
-- A lobby waits afresh for each seat that comes. With no first lives, it does for each of a seat's first three lives.
+- A lobby waits afresh for each seat that comes.
 
-[The argument](../../docs/protocol.md#removals) has it in full. One who gives up in a lobby before the others have come at all still counts as a no-show. And with a roster that can run twice,
-seats that are launched for a fourth time just as the first comer gives up can start without it. Some limit there must be: a liar has no end of lives, and could hold a lobby for ever.
-Nor can the new processes take the wait over, since only the first comer knows of it, and one seat's word may be a lie.
+[The argument](../../docs/protocol.md#removals) has it in full. One who gives up in a lobby before the others have come at all still counts as a no-show. A roster with no first lives had one more hole:
+seats that were launched for a fourth time just as the first comer gave up could start without it. Such rosters are [no longer raced](W1-a-race-is-run-twice.md).
 
 ## Tests
 The W2 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. In `crates/sync/src/node/tests/ending.rs`: `no_setting_makes_a_peer_give_up_sooner_than_the_others_allow_for`,
 `a_patient_peer_allows_for_one_with_the_usual_patience`, `a_lobby_is_given_up_no_sooner_than_a_minute_after_the_last_seat_came`,
 `a_new_process_takes_over_a_wait_that_more_report_than_can_be_liars` and `no_new_process_is_admitted_while_a_seat_that_may_have_given_up_is_missing`.
-So are `a_lobby_with_no_first_lives_waits_afresh_for_a_seat_that_is_launched_again` and `a_liar_holds_a_lobby_with_no_more_than_three_lives`. `a_lobby_with_no_first_lives_waits_afresh_for_a_fourth_launch` is expected to fail.
+So is `a_liar_holds_a_lobby_with_no_more_than_one_life`.
 
 ## Cost
-Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as a minute. With no first lives, each liar can hold a lobby for two minutes more. A seat that really dies in a standstill of 42 s or more costs the rest their result
+Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as a minute. A seat that really dies in a standstill of 42 s or more costs the rest their result
 ([X7](X-no-fix.md)), and so can one that dies near a long jump of several clocks. While such a seat is missing, a record of abandonment has older standings than its signer has seen certified, or none, which is less than P32 promised. The wire changes.
 
 Since only racing clears a seat, a record can also lack standings from *before* the standstill. A peer judges a certificate when it comes. If that is after a long wait, it leaves out one in which any member was out,

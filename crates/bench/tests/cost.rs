@@ -63,11 +63,11 @@ fn world() {
 #[test]
 fn nearly_no_calm_beat_allocates() {
     let keys = PerSeat::from_fn(|seat| SecretKey::from_seed([seat.into(); 32]));
-    let roster =
-        Roster::that_can_run_twice("calm", &keys.0.each_ref().map(SecretKey::public)).unwrap();
+    let lives = PerSeat::from_fn(|seat| Bytes([seat.into(); 8]));
+    let roster = Roster::new("calm", &keys.0.each_ref().map(SecretKey::public), &lives.0).unwrap();
     let mut peers = PerSeat::from_fn(|seat| {
         let rules = Rules { seats: 8, seconds: 60, state_bytes: 0, stick_bits: 0, seed: 1 };
-        let (roster, key, life) = (roster.clone(), keys[seat].clone(), Bytes([seat.into(); 8]));
+        let (roster, key, life) = (roster.clone(), keys[seat].clone(), lives[seat]);
         let setup = Setup { roster, key, life, config: Config::default() };
         (Session::new(Skidline::new(rules), setup, Time(0)).unwrap(), Time(0))
     });

@@ -100,8 +100,8 @@ fn watch(
 
 fn duel(folder: &TempDir) -> [App; 2] {
     let keys = [fresh_key(), fresh_key()];
-    let roster =
-        Roster::that_can_run_twice("sparks", &keys.each_ref().map(SecretKey::public)).unwrap();
+    let lives = [fresh_life(), fresh_life()];
+    let roster = Roster::new("sparks", &keys.each_ref().map(SecretKey::public), &lives).unwrap();
     let roster = roster.with_build("sparks 1");
     let queues = [Queue::default(), Queue::default()];
     [0, 1].map(|seat| {
@@ -112,8 +112,7 @@ fn duel(folder: &TempDir) -> [App; 2] {
         app.add_systems(bevy_app::Update, watch);
         let game = RollbackGame::<bool>::new(app.world_mut(), 2).with_build("sparks 1");
         let config = Config { input_delay: 1, max_rollback: 8, ..Config::default() };
-        let setup =
-            Setup { config, ..Setup::new(roster.clone(), keys[seat].clone(), fresh_life()) };
+        let setup = Setup { config, ..Setup::new(roster.clone(), keys[seat].clone(), lives[seat]) };
         let link = Slow { from: queues[seat].clone(), to: queues[1 - seat].clone() };
         let data = DataFolder::open(&folder.path().join(seat.to_string())).unwrap();
         app.insert_resource(Session(Player::start(game, setup, link, data, Threads::One).unwrap()));
@@ -209,8 +208,8 @@ fn an_app_whose_rival_is_gone_is_told_and_leaves_with_a_record() {
 #[should_panic = "seat 1 is missing from the game's ranking"]
 fn a_scoreboard_that_leaves_out_a_seat_fails_the_plugins_system() {
     let (folder, keys) = (tempfile::tempdir().unwrap(), [fresh_key(), fresh_key()]);
-    let roster =
-        Roster::that_can_run_twice("sparks", &keys.each_ref().map(SecretKey::public)).unwrap();
+    let lives = [fresh_life(), fresh_life()];
+    let roster = Roster::new("sparks", &keys.each_ref().map(SecretKey::public), &lives).unwrap();
     let queues = [Queue::default(), Queue::default()];
     let end = |players: Res<Players>, mut board: ResMut<Scoreboard>| {
         (board.standings, board.over) = (players.0.iter().take(1).collect(), true);
@@ -219,7 +218,7 @@ fn a_scoreboard_that_leaves_out_a_seat_fails_the_plugins_system() {
         let mut app = App::new();
         app.add_plugins(SkidlinePlugin::<bool>::default()).add_systems(RollbackSchedule, end);
         let game = RollbackGame::<bool>::new(app.world_mut(), 2);
-        let setup = Setup::new(roster.clone(), keys[seat].clone(), fresh_life());
+        let setup = Setup::new(roster.clone(), keys[seat].clone(), lives[seat]);
         let link = Slow { from: queues[seat].clone(), to: queues[1 - seat].clone() };
         let data = DataFolder::new(folder.path().join(seat.to_string()));
         app.insert_resource(Session(Player::start(game, setup, link, data, Threads::One).unwrap()));

@@ -243,8 +243,7 @@ typedef struct {
   // A file from skidline_create_key.
   const char *key_path;
   // A file like {"race": "NAME", "keys": ["HEX", ...], "first_lives": ["HEX", ...],
-  // "addresses": ["IP:PORT", ...]}: see skidline_draw_life. One with no "first_lives" is refused,
-  // unless it has "can_run_twice": true. Seats that lose their disks can then sign a second result.
+  // "addresses": ["IP:PORT", ...]}: see skidline_draw_life. One with no "first_lives" is refused.
   const char *roster_path;
   // The folder that gets result.json. It is made if need be, and the race goes on without it.
   const char *data_path;

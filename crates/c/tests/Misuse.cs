@@ -99,7 +99,8 @@ static class Misuse
         Expect(Mistake(0, 9).StartsWith("seat 9 is not in this race"));
 
         var keys = $"\"{Race.CreateKey("zürich.key")}\", \"{Race.CreateKey("other.key")}\"";
-        File.WriteAllText("roster.json", $"{{\"race\": \"misuse\", \"keys\": [{keys}], \"can_run_twice\": true}}");
+        var lives = $"\"{Race.DrawLife()}\", \"{Race.DrawLife()}\"";
+        File.WriteAllText("roster.json", $"{{\"race\": \"misuse\", \"keys\": [{keys}], \"first_lives\": [{lives}]}}");
         var options = new Options { KeyPath = "zürich.key", RosterPath = "roster.json", DataPath = "data" };
         Expect(Throws<SkidlineException>(() => new Peer(new Counter(), options)).Message.Contains("no address"));
         foreach (var oneThread in new[] { false, true })

@@ -69,11 +69,14 @@ static void write_roster(const char *address) {
     EXPECT(OK, skidline_create_key("0.key", &keys[0]));
     EXPECT(IO, skidline_create_key("0.key", &keys[1]));
     EXPECT(OK, skidline_create_key("1.key", &keys[1]));
-    const char *names[] = {"roster.json", "second.json", "unasked.json"}, *ask = ", \"can_run_twice\": true";
+    const char *names[] = {"roster.json", "second.json", "bare.json"};
     for (int at = 0; at < 3; at++) {
+        SkidlineLife lives[2];
+        for (int seat = 0; seat < 2; seat++) EXPECT(OK, skidline_draw_life(&lives[seat]));
         FILE *file = fopen(names[at], "w");
-        fprintf(file, "{\"race\": \"%s\", \"keys\": [\"%s\", \"%s\"], \"addresses\": [\"%s\"]%s}", names[at],
-                keys[0].hex, keys[1].hex, address, at < 2 ? ask : "");
+        fprintf(file, "{\"race\": \"%s\", \"keys\": [\"%s\", \"%s\"], ", names[at], keys[0].hex, keys[1].hex);
+        if (at < 2) fprintf(file, "\"first_lives\": [\"%s\", \"%s\"], ", lives[0].hex, lives[1].hex);
+        fprintf(file, "\"addresses\": [\"%s\"], \"can_run_twice\": true}", address);
         fclose(file);
     }
 }
@@ -95,7 +98,8 @@ static void bad_joins(void) {
     EXPECT(BAD_ARGUMENT, skidline_peer_join(NULL, &OPTIONS, &peer));
     EXPECT(BAD_ARGUMENT, skidline_peer_join(&GAME, NULL, &peer));
     EXPECT(BAD_ARGUMENT, skidline_peer_join(&GAME, &OPTIONS, NULL));
-    REFUSED(BAD_ARGUMENT, options.roster_path = "unasked.json");
+    REFUSED(BAD_ARGUMENT, options.roster_path = "bare.json");
+    SAYS("skidline_draw_life");
     REFUSED(BAD_ARGUMENT, game.step = NULL);
     REFUSED(BAD_ARGUMENT, game.state_size = 0);
     REFUSED(BAD_ARGUMENT, game.state_size = SIZE_MAX);
@@ -166,7 +170,7 @@ static void other_settings(void) {
     SkidlineOptions options = {
         .key_path = "1.key", .roster_path = "second.json", .data_path = "odd", .listen = "127.0.0.1:0", .config = &config};
     SkidlineOptions usual = OPTIONS;
-    usual.roster_path = "second.json"; // a race that has begun is not started again, even in a new folder
+    usual.roster_path = "second.json"; // the first roster's lives are spent
     usual.data_path = "usual";
     SkidlinePeer other;
     EXPECT(OK, skidline_peer_join(&game, &usual, &peer));

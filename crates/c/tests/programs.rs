@@ -255,7 +255,7 @@ fn row_without_a_disk(
     let [first, .., last] = rowers.map(Rower::said);
     assert_eq!(first.lines().last(), last.lines().last());
     assert!(last.contains("verified: ") && last.contains("the result is not saved: 3.key/data"));
-    assert_eq!(last.matches("is not saved").count(), 3);
+    assert_eq!(last.matches("is not saved").count(), 2);
 }
 
 #[test]
@@ -293,10 +293,11 @@ fn desert(
     let keys = [0, 1, 2, 3].map(|seat| create_key(&folder.join(format!("{seat}.key"))).unwrap());
     let files =
         |seat: usize, roster: &str| [format!("{seat}.key"), roster.into(), seat.to_string()];
-    let roster =
-        Roster::that_can_run_twice("regatta", &keys.each_ref().map(SecretKey::public)).unwrap();
-    let mut file =
-        RosterFile { roster: roster.with_build("rowing 2"), addresses: addresses.map(Some).into() };
+    let roster = |lives: [Life; 4]| {
+        Roster::new("regatta", &keys.each_ref().map(SecretKey::public), &lives).unwrap()
+    };
+    let newer = roster(Default::default()).with_build("rowing 2");
+    let mut file = RosterFile { roster: newer, addresses: addresses.map(Some).into() };
     file.write(&folder.join("newer.json")).unwrap();
     let refused = program(0, files(0, "newer.json")).current_dir(folder).output().unwrap();
     let said = String::from_utf8_lossy(&refused.stderr);
@@ -307,7 +308,7 @@ fn desert(
 
     let mut rowers = [0, 1, 2, 3]
         .map(|seat| Rower::start(program(seat, files(seat, "roster.json")).current_dir(folder)));
-    file.roster = file.roster.with_build("rowing 1");
+    file.roster = roster(rowers.each_ref().map(|it| it.life)).with_build("rowing 1");
     file.write(&folder.join("draft")).unwrap();
     std::fs::rename(folder.join("draft"), folder.join("roster.json")).unwrap();
     assert!(rowers[0].lines.any(|line| line.unwrap() == "frame 240 is final"));

@@ -7,6 +7,11 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result};
 use skidline_sync::{Life, PublicKey};
 
+/// For whoever has tried to race with keys alone.
+pub const HOW_TO_ANNOUNCE: &str = "With keys alone a race could be run twice, and have two results. Start each `peer` \
+    with --announce before the roster's file exists. It prints KEY+LIFE, and waits. Give those lines to `skidline roster`, \
+    or write the lives in the roster as \"first_lives\", in seat order";
+
 /// What `peer --announce` prints, and `roster` takes.
 pub struct Entry {
     pub key: PublicKey,

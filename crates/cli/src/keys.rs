@@ -4,12 +4,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use skidline_net::{RosterFile, create_key, fresh_life, keep_earlier};
 use skidline_sync::Roster;
 use skidline_terminal::say;
 
-use crate::entry::Entry;
+use crate::entry::{Entry, HOW_TO_ANNOUNCE};
 
 #[derive(clap::Args)]
 pub struct KeygenArgs {
@@ -22,20 +22,12 @@ pub struct RosterArgs {
     /// The players in seat order: each the line that its `peer --announce` has printed.
     #[arg(required = true, value_name = "KEY+LIFE[@ADDRESS]")]
     players: Vec<String>,
-    /// Take keys with no lives, before the peers run. If enough of them lose their disks, they race
-    /// again, and two results verify.
-    // It gains a roster that can be made before its processes; the time that saves was not measured. It is off since
-    // seats that lose their disks can then sign a second result. Turn it on only if the processes can't be asked for
-    // their lives. See `journal/bugs/W1-a-race-is-run-twice.md`.
-    #[arg(long)]
-    can_run_twice: bool,
     /// The name of the race, never to be used twice with the same keys [default: random]
     #[arg(long)]
     race: Option<String>,
     /// The second of Unix time after which no peer helps to start the race.
-    // It ends the time in which a roster with no first lives can be raced twice; nothing of that was measured. It is
-    // off since first lives need no deadline, and one trusts each machine's clock. Set it for every roster that can
-    // run twice. See "One start" in `journal/roll.md`.
+    // It tells whoever waits for the result when a race that has not begun never will; nothing of that was measured.
+    // It is off since it trusts each machine's clock. Set it in a matchmaker. See "One start" in `journal/roll.md`.
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_by: Option<u64>,
     /// The same, in seconds from now.
@@ -59,7 +51,7 @@ pub fn roster(args: RosterArgs) -> Result<ExitCode> {
     let players = args.players.iter().enumerate();
     let entries = players.map(|(seat, text)| text.parse().with_context(|| format!("seat {seat}")));
     let entries: Vec<Entry> = entries.collect::<Result<_>>()?;
-    let RosterFile { roster, addresses } = roster_of(args.race, &entries, args.can_run_twice)?;
+    let RosterFile { roster, addresses } = roster_of(args.race, &entries)?;
     let now = UNIX_EPOCH.elapsed()?.as_secs();
     let mut roster = roster.with_build(args.build);
     if let Some(deadline) = args.start_by.or(args.start_within.map(|it| now + u64::from(it))) {
@@ -72,20 +64,13 @@ pub fn roster(args: RosterArgs) -> Result<ExitCode> {
 }
 
 /// The roster of a race with this name, or else a random one.
-pub fn roster_of(
-    race: Option<String>,
-    entries: &[Entry],
-    can_run_twice: bool,
-) -> Result<RosterFile> {
+pub fn roster_of(race: Option<String>, entries: &[Entry]) -> Result<RosterFile> {
     let race = race.unwrap_or_else(|| format!("race-{}", fresh_life()));
     let keys = Vec::from_iter(entries.iter().map(|it| it.key));
-    let lives = Vec::from_iter(entries.iter().filter_map(|it| it.life));
-    let roster = Roster::that_can_run_twice(race, &keys)?;
-    ensure!(
-        can_run_twice || !lives.is_empty(),
-        "with keys alone the race could be run twice, and have two results. Start each `peer` first, \
-         with --announce, and give the lines that they print. Or accept the risk with --can-run-twice"
-    );
-    let roster = if lives.is_empty() { roster } else { roster.with_first_lives(&lives)? };
+    let life = |(seat, entry): (usize, &Entry)| {
+        entry.life.with_context(|| format!("seat {seat} has no life. {HOW_TO_ANNOUNCE}"))
+    };
+    let lives = entries.iter().enumerate().map(life).collect::<Result<Vec<_>>>()?;
+    let roster = Roster::new(race, &keys, &lives)?;
     Ok(RosterFile { roster, addresses: entries.iter().map(|it| it.address).collect() })
 }

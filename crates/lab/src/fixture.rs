@@ -51,8 +51,10 @@ impl Fixture {
         let tables: Vec<_> = faults.lines().map(|fault| format!("{{{fault}}}")).collect();
         let text = format!("name = 'made up'\nseconds = 40\nfault = [{}]", tables.join(","));
         let keys = PerSeat::from_fn(|seat| SecretKey::from_seed([seat.into(); 32]).public());
-        let mut record =
-            Record::new(Roster::that_can_run_twice("race", &keys.0).unwrap(), Some(text.clone()));
+        let mut record = Record::new(
+            Roster::new("race", &keys.0, &[Default::default(); 8]).unwrap(),
+            Some(text.clone()),
+        );
         for (index, fault) in Scenario::parse(&text).unwrap().faults.iter().enumerate() {
             let Onset::Racing(after) = fault.onset() else { continue };
             let line = |on, after: std::time::Duration| FaultLine {

@@ -22,7 +22,7 @@ pub struct Plan {
     pub scenario: Scenario,
     /// This race's own seed. A run of this scenario with this seed has this race first.
     pub seed: Seed,
-    /// What the lives of simulated processes are drawn from, where the roster names none.
+    /// What the lives of restarted processes are drawn from, in the simulator.
     pub lives: Seed,
     pub roster: Roster,
     pub keys: PerSeat<SecretKey>,
@@ -49,11 +49,7 @@ impl Plan {
         let name = format!("race-{:016x}", seed.derive("name", 0).0);
         let lives = Vec::from_iter(scenario.everyone().iter().map(|seat| life(seed, seat, 0)));
         let public = &keys.0.each_ref().map(SecretKey::public)[..scenario.players];
-        let roster = match scenario.can_run_twice {
-            true => Roster::that_can_run_twice(name, public),
-            false => Roster::new(name, public, &lives),
-        };
-        let roster = roster
+        let roster = Roster::new(name, public, &lives)
             .expect("keys made from different seeds are good and distinct")
             .with_build(skidline_kart::BUILD);
         let config = scenario.config.to_config();

@@ -1,7 +1,6 @@
 //! The small cases of one ruling. `long.rs` has the larger ones.
 
 use skidline_model::check::{Claim, Sight, Vote};
-use skidline_sync::wire::start_quorum;
 
 #[test]
 fn four_seats_agree() {
@@ -13,13 +12,8 @@ fn a_smaller_quorum_would_not_do() {
     Vote { quorum: 3, ..Vote::of(5, 1) }.search().assert_breaks(Claim::OneRuling);
 }
 
+/// That is why only the lives that the roster names may vote on the start.
 #[test]
-fn the_start_survives_a_restart_that_votes_twice() {
-    let start = Vote { quorum: start_quorum(4), restart: true, ..Vote::of(4, 2) };
-    start.search().assert_sound(&[Sight::Decision]);
-}
-
-#[test]
-fn the_ordinary_quorum_would_not_survive_it() {
+fn a_ruling_would_not_survive_a_restart_that_votes_twice() {
     Vote { restart: true, ..Vote::of(4, 1) }.search().assert_breaks(Claim::OneRuling);
 }

@@ -19,13 +19,7 @@ pub enum JoinError {
     /// The data folder has a result that may be this race's, of a version that this program can't read.
     #[error(transparent)]
     UnreadableResult(#[from] FileError),
-    /// The roster's file has no first lives, and does not ask for [the risk](skidline_sync::Roster::that_can_run_twice) either.
-    #[error(
-        "the roster has no \"first_lives\", so its race could be run twice and have two results: \
-         name them, or accept that with \"can_run_twice\": true"
-    )]
-    NoFirstLives,
-    /// The key or the settings are wrong, or the race is for another build.
+    /// The key or the settings are wrong, the roster has no first lives, or the race is for another build.
     #[error(transparent)]
     Setup(#[from] SetupError),
     /// The socket, or the thread that reads it, can't be set up.

@@ -7,8 +7,6 @@ use std::path::PathBuf;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum DataFile {
-    /// The note that the race has begun. Without it a restarted peer could help to start it again.
-    StartNote,
     /// The signed inputs.
     Replay,
     /// The signed result. The [`Ending`](skidline_sync::Ending) has it all the same.
@@ -33,7 +31,6 @@ pub struct Unsaved {
 impl fmt::Display for DataFile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            DataFile::StartNote => "the note that stops a second start",
             DataFile::Replay => "the replay",
             DataFile::Result => "the result",
             DataFile::Divergence => "the diverged state",

@@ -24,7 +24,7 @@ fn a_roster_keeps_its_addresses() {
     let keys = ["a", "b", "c"].map(|name| create_key(&folder.path().join(name)).unwrap().public());
     let address = "192.0.2.1:7000".parse().ok();
     let path = folder.path().join("roster.json");
-    let roster = Roster::that_can_run_twice("race", &keys).unwrap();
+    let roster = Roster::new("race", &keys, &[Default::default(); 3]).unwrap();
     RosterFile { roster, addresses: vec![None, address] }.write(&path).unwrap();
 
     let read = RosterFile::read(&path).unwrap();

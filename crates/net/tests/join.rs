@@ -129,7 +129,7 @@ fn players_that_have_lost_their_disks_do_not_start_the_race_again() {
 }
 
 #[test]
-fn a_roster_file_with_no_first_lives_is_refused_unless_it_asks_for_the_risk() {
+fn a_roster_file_with_no_first_lives_is_refused_whatever_it_asks_for() {
     let (folder, key) = (tempfile::tempdir().unwrap(), fresh_key());
     let mut json =
         serde_json::json!({"race": "blink", "keys": [key.public(), fresh_key().public()]});
@@ -137,8 +137,13 @@ fn a_roster_file_with_no_first_lives_is_refused_unless_it_asks_for_the_risk() {
         let (roster, data) = (serde_json::from_value(json.clone()), DataFolder::new(folder.path()));
         Player::join(Blink, Config::default(), key.clone(), &roster.unwrap(), socket(), data)
     };
-    assert!(matches!(join(&json), Err(JoinError::NoFirstLives)));
-    json["can_run_twice"] = true.into();
+    for asks in [false, true] {
+        json["can_run_twice"] = asks.into();
+        let refusal = join(&json).err().unwrap();
+        assert!(matches!(refusal, JoinError::Setup(skidline_sync::SetupError::NoFirstLives)));
+        assert!(refusal.to_string().contains("draw_first_life"), "{refusal}");
+    }
+    json["first_lives"] = serde_json::json!([draw_first_life(), draw_first_life()]);
     join(&json).unwrap().abandon();
 }
 

@@ -43,16 +43,17 @@ impl Game for Stroll {
 
 fn players<const N: usize>(folder: &TempDir, threads: Threads) -> [Player<Stroll>; N] {
     let seats = [(); N].map(|()| (fresh_key(), UdpSocket::bind("127.0.0.1:0").unwrap()));
+    let lives = [(); N].map(|()| fresh_life());
     let roster = RosterFile {
-        roster: Roster::that_can_run_twice("stroll", &seats.each_ref().map(|it| it.0.public()))
-            .unwrap(),
+        roster: Roster::new("stroll", &seats.each_ref().map(|it| it.0.public()), &lives).unwrap(),
         addresses: seats.iter().map(|it| it.1.local_addr().ok()).collect(),
     };
     seats.map(|(key, socket)| {
         let data = DataFolder::open(&folder.path().join(key.public().to_string())).unwrap();
         let udp = Udp::new(socket, roster.routes(&BTreeMap::new())).unwrap();
         let config = Config { rejoin_window: Duration::from_secs(2), ..Config::default() };
-        let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, fresh_life()) };
+        let life = lives[roster.roster.seat_of(&key.public()).unwrap().index()];
+        let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, life) };
         Player::start(Stroll { seats: N, heard: Frame::START }, setup, udp, data, threads).unwrap()
     })
 }

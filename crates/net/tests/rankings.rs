@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 use std::time::Duration;
 
-use skidline_net::{DataFolder, Player, RosterFile, fresh_key};
+use skidline_net::{DataFolder, Player, RosterFile, draw_first_life, fresh_key};
 use skidline_sync::{BadRanking, Config, Event, Frame, Game, Roster, Seat, SecretKey};
 
 /// It ends just after the first checkpoint, and ranks as it is told.
@@ -52,8 +52,12 @@ fn duel(ranking: &'static [usize], standings: &'static [usize], frame: i32, mist
     let keys = [fresh_key(), fresh_key()];
     let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
     let roster = RosterFile {
-        roster: Roster::that_can_run_twice("careless", &keys.each_ref().map(SecretKey::public))
-            .unwrap(),
+        roster: Roster::new(
+            "careless",
+            &keys.each_ref().map(SecretKey::public),
+            &[draw_first_life(), draw_first_life()],
+        )
+        .unwrap(),
         addresses: sockets.iter().map(|socket| socket.local_addr().ok()).collect(),
     };
     std::thread::scope(|scope| {

@@ -36,7 +36,12 @@ pub fn life(seat: Seat) -> Life {
 }
 
 pub fn roster(name: &str) -> Roster {
-    Roster::that_can_run_twice(name, &PerSeat::from_fn(|seat| key(seat).public()).0).unwrap()
+    roster_of(name, Seats::ALL.len())
+}
+
+pub fn roster_of(name: &str, size: usize) -> Roster {
+    let (keys, lives) = (PerSeat::from_fn(|seat| key(seat).public()), PerSeat::from_fn(life));
+    Roster::new(name, &keys.0[..size], &lives.0[..size]).unwrap()
 }
 
 /// Every stream at `frame`, but those of `behind` at `theirs`.

@@ -20,9 +20,7 @@ pub use crate::protocol::proof::Proof;
 pub use crate::protocol::roll::history::History;
 pub use crate::protocol::roll::verdict::{Evidence, Waiting};
 pub use crate::protocol::roll::{Amendment, Digest, MOST_DROPS, Roll, Rules, SeatState};
-pub use crate::protocol::ruling::{
-    Decision, Height, Ruling, Tally, minority, quorum, start_quorum,
-};
+pub use crate::protocol::ruling::{Decision, Height, Ruling, Tally, minority, quorum};
 pub use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Sequel, Span, append};
 #[cfg(feature = "simulated")]
 pub use crate::protocol::signing::CheckedSignatures;

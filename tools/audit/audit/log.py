@@ -9,7 +9,6 @@ from . import codec
 from .signing import Binding, ed25519
 
 QUORUM = {8: 5, 7: 5, 6: 4, 5: 4, 4: 3, 3: 2, 2: 2, 1: 1}
-QUORUM_OF_UNNAMED_LIVES = {8: 6, 7: 5, 6: 5, 5: 4, 4: 4, 3: 3, 2: 2}
 
 
 class Invalid(Exception):
@@ -54,7 +53,7 @@ class Log:
         self.quorums, self.memberships = [], [set(self.members)]  # at each height
 
     def quorum(self):
-        return (QUORUM if self.rulings or self.binding.first_lives else QUORUM_OF_UNNAMED_LIVES)[len(self.members)]
+        return QUORUM[len(self.members)]
 
     def need_quorum(self, signers):
         need(len(set(signers)) == len(signers) and set(signers) <= self.members, f"{signers} are not distinct members")

@@ -5,7 +5,7 @@ from math import inf
 from statistics import median
 
 from . import abandonment, codec
-from .log import QUORUM, QUORUM_OF_UNNAMED_LIVES, Invalid
+from .log import QUORUM, Invalid
 from .record import EQUIVOCATIONS, GHOSTWRITERS, SECOND, counted, dropped_by, only, told
 from .signing import digest
 
@@ -604,7 +604,7 @@ def quorum_stays(race):
             gone |= set(fault["seats"])
     at_start = {seat for f in race.faults if f.get("at_start") or f["kind"] == "absent" for seat in f["seats"]}
     members = set(race.seats) - {ruling["seat"] for ruling in race.rulings if ruling["kind"] == "remove"}
-    starts = len(race.seats) - len(gone & at_start) >= QUORUM_OF_UNNAMED_LIVES[len(race.seats)]
+    starts = len(race.seats) - len(gone & at_start) >= QUORUM[len(race.seats)]
     return starts and (len(race.seats) - len(gone) >= race.quorum or len(members - gone) >= QUORUM[len(members)])
 
 

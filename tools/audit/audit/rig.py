@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import resource
 import shutil
 import signal
@@ -60,15 +61,11 @@ class Rig:
         (folder / "keys").mkdir()
         keys = [subprocess.check_output([binary, "keygen", self.key(seat)], text=True).strip() for seat in self.seats]
         self.seeds = [bytes.fromhex(self.key(seat).read_text()) for seat in self.seats]
-        roster = {"race": f'audit "{seed}" \\ é', "keys": keys, "can_run_twice": True}
-        if scenario["name"] == "amnesia":
-            # A roster that is made before its processes has only this against a second start.
-            roster["start_by"] = int(time.time()) + 6
-        (folder / "roster.json").write_text(json.dumps(roster))
+        self.roster = {"race": f'audit "{seed}" \\ é', "keys": keys}
         self.own = scenario.get("rig", {})  # what no scenario can say
         (folder / "scenario.toml").write_text(draw.toml({key: it for key, it in scenario.items() if key != "rig"}))
         (folder / "rig.json").write_text(json.dumps(self.own))
-        self.proxy = Proxy(scenario, self.rng, Binding(roster), self.seeds)
+        self.proxy = Proxy(scenario, self.rng, Binding(self.roster), self.seeds)
         steady = [seat for seat in self.seats if not any(seat in fault["seats"] for fault in self.faults)]
         self.filling, self.copiers, self.tempers = self.own.get("filling", []), [], set()
         self.straced = [seat for seat in steady if seat not in self.filling][:1] if can_strace() else []
@@ -78,6 +75,7 @@ class Rig:
             (folder / f"bad-disk.{seat}").touch()
             spoil(self.data(seat))
         self.peers, self.agenda, self.mishaps = {}, [], []
+        self.waiting = {}  # first processes that have announced their life, and have no roster yet
         self.disks = [[(0, {})] for _ in self.seats]  # what each had on it, and when
         self.wall_offset = time.time_ns() // 1000 - now()
         self.watched, self.cued = 0, set()
@@ -95,7 +93,7 @@ class Rig:
         try:
             self.race()
         finally:
-            for peer in self.peers.values():
+            for peer in [*self.peers.values(), *self.waiting.values()]:
                 end_group(peer)
             self.proxy.close()
             for copier in self.copiers:
@@ -107,7 +105,22 @@ class Rig:
                 if (self.data(seat) / name).is_file():
                     shutil.copy2(self.data(seat) / name, self.folder / f"seat-{seat}.{name}")
 
+    def enrol(self):
+        """Launches every seat's first process, and writes the roster of their lives."""
+        for seat in self.seats:
+            self.waiting[seat] = self.spawn(seat)
+        self.roster["first_lives"] = [self.announced_life(seat) for seat in self.seats]
+        (self.folder / "roster.json").write_text(json.dumps(self.roster))
+        self.proxy.binding = Binding(self.roster)
+
+    def announced_life(self, seat):
+        while not (entry := re.match(r"\w+\+(\w+)\n", (self.folder / f"output-{seat}").read_text())):
+            assert self.waiting[seat].poll() is None, f"seat {seat} announced no life"
+            time.sleep(0.01)
+        return entry[1]
+
     def race(self):
+        self.enrol()
         absent = {seat for fault in self.faults if fault["kind"] == "absent" for seat in fault["seats"]}
         starts = {seat: now() + self.rng.randrange(SECOND // 2) for seat in self.seats if seat not in absent}
         for seat, t in starts.items():
@@ -188,9 +201,16 @@ class Rig:
         return self.copiers[-1].stdin.fileno()
 
     def start(self, seat):
+        """A seat's first process has been waiting for its roster."""
+        if seat in self.waiting:
+            (self.folder / f"roster-{seat}.json").symlink_to("roster.json")
+        self.peers[seat] = self.waiting.pop(seat, None) or self.spawn(seat)
+
+    def spawn(self, seat):
         game, trace = self.scenario["game"], self.folder / f"seat-{seat}.jsonl"
         pipes = [self.piped_to(trace), self.piped_to(self.folder / f"output-{seat}")] if seat in self.filling else []
-        command = [self.binary, "peer", "--key", self.key(seat), "--roster", self.folder / "roster.json"]
+        command = [self.binary, "peer", "--announce", "--key", self.key(seat)]
+        command += ["--roster", self.folder / f"roster-{seat}.json"]
         command += ["--data", self.data(seat), "--listen", "127.0.0.1:0"]
         command += ["--trace", f"/dev/fd/{pipes[0]}" if pipes else trace]
         command += [f"--seconds={self.scenario['seconds']}", f"--state-bytes={game['state_bytes']}"]
@@ -201,7 +221,7 @@ class Rig:
         with open(self.folder / f"output-{seat}", "ab") as output:
             output = pipes[1] if pipes else output
             # Python ignores SIGXFSZ, and a peer that inherits that gets an error for a write beyond the limit.
-            self.peers[seat] = subprocess.Popen(
+            return subprocess.Popen(
                 command, stdout=output, stderr=output, start_new_session=True, pass_fds=pipes, restore_signals=not pipes
             )
 

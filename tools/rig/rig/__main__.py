@@ -30,7 +30,7 @@ SHORT = [
     ("crashes/p4-stop-quorum-31-40", 1),
     ("crashes/p3-kill-print-record", 1),
     ("crashes/p4-gone", 1),
-    ("crashes/p3-no-lives-lose-disks", 1),
+    ("crashes/p2-lose-disks", 1),
     ("crashes/p5-quit-kill", 1),
     ("crashes/p4-one", 1),
     ("crashes/p5-second", 1),

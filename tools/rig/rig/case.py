@@ -27,7 +27,6 @@ class Case:
     state_bytes: int = 0
     hz: int = 0  # of the display
     start_within: float = 0  # seconds, for the roster's `start_by`
-    names_lives: bool = True  # whether the roster names the first lives, as it does by default
     stagger: float = 0.06  # the most seconds between two launches
     earlier_race: bool = False  # the same keys have raced in the same data folders before
 

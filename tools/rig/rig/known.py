@@ -12,11 +12,8 @@ class Known(NamedTuple):
 
 
 NO_RESULT = r"P\d+ no result"
-SECOND_RACE = "P10 started twice|P18 two results|P45 two identities"
 
 KNOWN = [
-    # A roster that names no first lives, and has no deadline, can be raced again by machines that lost their disks.
-    Known("W1", r".*-no-lives-lose-disks", SECOND_RACE, always=r".*/p[23]-no-lives-lose-disks"),
     # Four of seven, or three of five, are no quorum.
     Known("X2", r".*/(four-of-seven|shrinking|b-rage1-then3)", NO_RESULT, always=r".*/four-of-seven"),
     # More seats restart at once than a quorum can spare. These cases owe the result under P9 only if they drew so many.

@@ -19,6 +19,7 @@ from .machine import Machine
 NOBODY = 65534  # root ignores a read-only folder, so such a race is run as this user
 COUNTDOWN_S = 1.5
 CERTIFIED = re.compile(rb'"checkpoint","frame":(\d+),')
+STARTED = re.compile(r"\bstarted\b.* seats=")
 SIGNALS = dict(stop=signal.SIGSTOP, cont=signal.SIGCONT, quit=signal.SIGINT, kill=signal.SIGKILL, term=signal.SIGTERM)
 
 
@@ -71,10 +72,8 @@ class Race:
         steps = sorted((step for step in case.steps if step[1] != "before"), key=lambda step: step[0])
         for _, _, verb, argument in (step for step in case.steps if step[1] == "before"):
             self.do(verb, argument)
-        if case.names_lives and "--announce" in self.tool("peer", "--help"):  # an older release has no such flag
-            self.waiting = {s: self.spawn(s, "--announce") for s in self.seats}
-        entries = [peer.stdout.readline().decode().split("@")[0] for peer in self.waiting.values()]
-        self.write_roster("roster.json", self.folder.name, entries or self.keys, case.start_within)
+        self.waiting = {s: self.spawn(s, "--announce") for s in self.seats}
+        self.write_roster("roster.json", self.folder.name, self.waiting.values(), case.start_within)
         self.moments["launch"] = last_step = time.monotonic()
         self.note("launch")
         for s in case.others(case.late):
@@ -100,11 +99,10 @@ class Race:
     def note(self, what, **keys):
         print(json.dumps(dict(t=microseconds(), what=what, **keys)), file=self.record, flush=True)
 
-    def write_roster(self, name, race, entries, start_within=0):
-        """`entries` are keys, with or without a first life. The addresses are the proxy's."""
+    def write_roster(self, name, race, peers, start_within=0):
+        """Of the lives that `peers` announce. The addresses are the proxy's."""
+        entries = [peer.stdout.readline().decode().split("@")[0] for peer in peers]
         words = [f"{entry}@{self.net}{101 + s}:19100" for s, entry in enumerate(entries)]
-        if entries == self.keys and "--can-run-twice" in self.tool("roster", "--help"):
-            words.append("--can-run-twice")
         self.tool("roster", *words, "--race", race, "--out", name)
         if start_within:
             time.sleep((-time.time() - start_within) % 1)  # the deadline is in whole seconds
@@ -116,10 +114,12 @@ class Race:
         return f"../skidline peer {files} --listen {self.net}{1 + s}:19000 --seconds {seconds}".split()
 
     def run_earlier_race(self):
-        self.write_roster("earlier.json", "earlier", self.keys)
-        quiet = dict(cwd=self.folder, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        for peer in [subprocess.Popen(self.peer_command(s, "earlier.json", 3), **quiet) for s in self.seats]:
-            peer.wait()
+        quiet = dict(cwd=self.folder, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        commands = [[*self.peer_command(s, "earlier.json", 3), "--announce"] for s in self.seats]
+        peers = [subprocess.Popen(command, **quiet) for command in commands]
+        self.write_roster("earlier.json", "earlier", peers)
+        for peer in peers:
+            peer.communicate()
         for s in self.seats:
             self.note("earlier", seat=s, disk=self.machines[s].on_disk())
 
@@ -163,9 +163,9 @@ class Race:
         return subprocess.Popen([*command, *flags], cwd=self.folder, env=os.environ | env, **pipes, **owner)
 
     def launch(self, s):
-        """Hands a seat the roster. Its first process has been waiting for that, unless the roster names no lives."""
+        """Hands a seat the roster. Its first process has been waiting for that."""
         (self.folder / f"roster-{s}.json").symlink_to("roster.json")
-        self.follow(s, self.waiting.pop(s, None) or self.spawn(s), "first")
+        self.follow(s, self.waiting.pop(s), "first")
 
     def follow(self, s, peer, disk):
         self.peers[s] = peer
@@ -211,6 +211,8 @@ class Race:
         self.note(pipe, seat=s, life=peer.life, line=line, **disk)
         if pipe == "out":
             self.moments.setdefault("print", now)
+        if STARTED.search(line) and "start" not in self.moments:
+            self.moments.update(begun=now, start=now + COUNTDOWN_S)
         if "ended: the race was finished" in line:
             self.moments.setdefault(f"ended{s}", now)
 
@@ -263,9 +265,7 @@ class Race:
         """Says whether one may come at any time now."""
         moments = self.moments
         if "start" not in moments:
-            if self.has_begun():
-                moments.update(begun=now, start=now + COUNTDOWN_S)
-            elif shown := self.first_show():  # no disk has taken the note
+            if shown := self.first_show():  # no log has told of the start
                 moments.update(begun=shown - COUNTDOWN_S, start=shown)
             return True
         if "finish" in moments or not needs_finish or now < moments["start"] + 0.7 * self.case.seconds:
@@ -273,9 +273,6 @@ class Race:
         if "print" in moments or self.has_finished():
             moments["finish"] = now
         return True
-
-    def has_begun(self):
-        return len(set(path.name for path in self.folder.glob("data-*/begun-*"))) > self.case.earlier_race
 
     def first_show(self):
         for path in self.folder.glob("seat-?.jsonl"):

@@ -4,7 +4,6 @@ use std::fs;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
@@ -14,7 +13,6 @@ use skidline_net::{FileError, RosterFile, create_key, write_durably};
 use skidline_sync::{PublicKey, Seats};
 
 use crate::entry::Entry;
-use crate::keys::roster_of;
 use crate::peer::Settings;
 
 /// In a host's folder: its secret key, the same for all the races.
@@ -54,16 +52,6 @@ pub struct PlanArgs {
     /// The folder to make. It gets seat-0/ for the first host, and so on.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// Make the rosters now, with no `fleet roster`. If enough hosts lose their disks before the
-    /// deadline, they race again, and two results verify.
-    // It saves the step `fleet roster` and its two copies; the time was not measured. It is off since hosts that lose
-    // their disks can then sign a second result. Turn it on for a trial whose results count for nothing. See
-    // `journal/bugs/W1-a-race-is-run-twice.md`.
-    #[arg(long)]
-    can_run_twice: bool,
-    /// That deadline: no host helps to start a race later than this from now, by its own clock.
-    #[arg(long, value_name = "SECONDS", default_value_t = 3600, requires = "can_run_twice")]
-    start_within: u32,
     #[command(flatten)]
     settings: Settings,
 }
@@ -83,14 +71,6 @@ pub fn plan(args: PlanArgs) -> Result<ExitCode> {
     for folder in &folders {
         write_json(&folder.join(SETTINGS_FILE), &args.settings)?;
         write_json(&folder.join(HOSTS_FILE), &hosts)?;
-    }
-    if args.can_run_twice {
-        let start_by = UNIX_EPOCH.elapsed()?.as_secs() + u64::from(args.start_within);
-        for race in 0..args.races {
-            let mut file = roster_of(None, &hosts.entries(race), true)?;
-            file.roster = file.roster.with_start_by(start_by);
-            hand_out(&args.out, race, file)?;
-        }
     }
     Ok(ExitCode::SUCCESS)
 }

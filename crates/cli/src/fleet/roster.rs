@@ -34,7 +34,7 @@ pub fn roster(args: RosterArgs) -> Result<ExitCode> {
             let life = announced.iter().find(|it| it.key == entry.key).and_then(|it| it.life);
             entry.life = Some(life.with_context(|| format!("no folder is that of seat {seat}"))?);
         }
-        rosters.push(roster_of(None, &entries, false)?);
+        rosters.push(roster_of(None, &entries)?);
     }
     // The file that says that all is done comes last.
     (0..plan.races)

@@ -3,6 +3,7 @@
 use std::net::UdpSocket;
 
 use crate::Bench;
+use crate::one_start::LIFE;
 
 #[test]
 fn bad_scenarios_and_folders() {
@@ -22,13 +23,14 @@ fn bad_scenarios_and_folders() {
 #[test]
 fn bad_keys_rosters_and_ports() {
     let bench = Bench::new();
-    let [a, b, _] = ["a", "b", "stranger"].map(|name| bench.ok(&format!("keygen {name}.key")));
+    let entry = |name| bench.ok(&format!("keygen {name}.key")).trim().to_owned() + LIFE;
+    let [a, b, _] = ["a", "b", "stranger"].map(entry);
     bench.fails("keygen a.key", 2, "a.key");
     bench.fails(&format!("roster {a}"), 2, "2 to 8 keys");
     bench.fails(&format!("roster {a} {a}"), 2, "seat 1");
     bench.fails(&format!("roster {a} beef"), 2, "seat 1");
-    bench.fails(&format!("roster {a} {}@nowhere", b.trim()), 2, "address");
-    bench.ok(&format!("roster --can-run-twice {a} {b}"));
+    bench.fails(&format!("roster {a} {b}@nowhere"), 2, "address");
+    bench.ok(&format!("roster {a} {b}"));
 
     let peer = |key: &str, roster: &str, listen: &str| {
         format!("peer --key {key} --roster {roster} --data data --listen {listen}")

@@ -1,6 +1,9 @@
 //! `peer`, started as an outside program would start it.
 
+use std::cell::RefCell;
+use std::io::Read;
 use std::net::{Ipv4Addr, UdpSocket};
+use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
@@ -12,26 +15,71 @@ pub fn host() -> Ipv4Addr {
     Ipv4Addr::from(127 << 24 | 1 << 23 | std::process::id())
 }
 
-/// Keys and a roster for seats that listen on `ports`. It is made before its peers, as an outside program's is.
+/// The roster that is being made: the flags for that, and each seat.
+#[derive(Default)]
+pub struct Lobby(RefCell<(String, Vec<Entrant>)>);
+
+struct Entrant {
+    key: String,
+    port: u16,
+    life: Option<String>,
+}
+
+/// Keys for seats that listen on `ports`. Their roster is made when the last of them [enters](enter).
 pub fn enrol(ports: &[u16]) -> Bench {
     enrol_with(ports, "")
 }
 
 pub fn enrol_with(ports: &[u16], flags: &str) -> Bench {
     let bench = Bench::new();
-    let player = |(seat, port)| {
-        format!("{}@{}:{port} ", bench.ok(&format!("keygen {seat}.key")).trim(), host())
+    let entrant = |(seat, &port)| Entrant {
+        key: bench.ok(&format!("keygen {seat}.key")).trim().into(),
+        port,
+        life: None,
     };
-    bench.ok(&format!(
-        "roster --can-run-twice {flags} {}",
-        ports.iter().enumerate().map(player).collect::<String>()
-    ));
+    bench.1.0.replace((flags.into(), ports.iter().enumerate().map(entrant).collect()));
     bench
+}
+
+/// The same keys are to race again, from this port on.
+pub fn enrol_again(bench: &Bench, first_port: u16, flags: &str) {
+    let (its_flags, entrants) = &mut *bench.1.0.borrow_mut();
+    *its_flags = flags.into();
+    entrants.iter_mut().zip(first_port..).for_each(|(it, port)| (it.port, it.life) = (port, None));
+}
+
+/// Launches a `peer` with --announce. If it is its seat's first, its entry is taken from its output.
+pub fn enter(bench: &Bench, seat: usize, peer: &mut Command) -> Running {
+    let mut running = Running::spawn(peer.arg("--announce"));
+    if bench.1.0.borrow().1[seat].life.is_none() {
+        let said = running.0.as_mut().unwrap().stdout.as_mut().unwrap();
+        #[expect(clippy::unbuffered_bytes, reason = "the rest is for the test to read")]
+        let line = said.bytes().map(|it| char::from(it.unwrap())).take_while(|&it| it != '\n');
+        announce(bench, seat, &String::from_iter(line));
+    }
+    running
+}
+
+/// Takes the line that a seat has printed, and makes the roster if it was the last.
+pub fn announce(bench: &Bench, seat: usize, line: &str) {
+    let (flags, entrants) = &mut *bench.1.0.borrow_mut();
+    entrants[seat].life = Some(line.trim().split(['+', '@']).nth(1).expect("an entry").into());
+    let entry =
+        |it: &Entrant| Some(format!("{}+{}@{}:{} ", it.key, it.life.as_ref()?, host(), it.port));
+    if let Some(entries) = entrants.iter().map(entry).collect::<Option<String>>() {
+        bench.ok(&format!("roster {flags} {entries}"));
+    }
+}
+
+/// Makes the roster with lives that no process has, for a race that is not to start.
+pub fn make_up_roster(bench: &Bench) {
+    let seats = bench.1.0.borrow().1.len();
+    (0..seats).for_each(|seat| announce(bench, seat, "+0011223344556677"));
 }
 
 pub fn peer(bench: &Bench, seat: usize, more: &str) -> Running {
     let files = format!("--key {seat}.key --data data-{seat} --trace seat-{seat}.jsonl");
-    bench.start(&format!("peer --roster roster.json {files} {more}"))
+    enter(bench, seat, &mut bench.command(&format!("peer --roster roster.json {files} {more}")))
 }
 
 #[test]
@@ -61,15 +109,7 @@ fn a_race_that_has_begun_is_not_run_again_from_the_same_disks() {
     let bench = enrol(&[7031, 7032]);
     let peers = [0, 1].map(|seat| peer(&bench, seat, "--seconds 60"));
     let checkpoints = |seat| bench.events(&format!("seat-{seat}.jsonl"), "checkpoint").len();
-    let noted = |seat| {
-        bench
-            .path(&format!("data-{seat}"))
-            .read_dir()
-            .unwrap()
-            .flatten()
-            .any(|file| file.file_name().to_string_lossy().starts_with("begun-"))
-    };
-    wait_until("both race", || (0..2).all(|seat| checkpoints(seat) > 0 && noted(seat)));
+    wait_until("both race", || (0..2).all(|seat| checkpoints(seat) > 0));
     drop(peers);
     let said = [0, 1].map(|seat| peer(&bench, seat, "--seconds 60")).map(Running::ok);
     assert!(said.iter().all(|text| text.starts_with("no_quorum; no result")), "{said:?}");
@@ -87,6 +127,7 @@ fn peers_that_are_set_up_differently_say_how_and_who() {
 #[test]
 fn a_peer_of_another_build_or_protocol_is_told_so_before_the_start() {
     let bench = enrol_with(&[7061, 7062], "--build next-week");
+    make_up_roster(&bench);
     let command = "peer --roster roster.json --key 0.key --data data";
     let own = skidline_kart::BUILD;
     bench.fails(

@@ -1,9 +1,9 @@
 //! Output that nobody reads, as after `| head`, costs nothing: no panic, no file and no result.
 
 use std::fs::File;
-use std::io::{self, PipeWriter};
+use std::io::{self, BufRead, BufReader, PipeWriter};
 
-use crate::fleet::plan;
+use crate::fleet::{make_rosters, plan};
 use crate::{Bench, Running};
 
 fn closed_pipe() -> PipeWriter {
@@ -57,13 +57,18 @@ fn a_race_outlives_the_reader_of_its_progress() {
 fn peers_keep_their_results() {
     let bench = Bench::new();
     let settings = "--seconds 3 --lobby-seconds 25";
-    plan(&bench, 7300, 2, &format!("{settings} --can-run-twice --out plan"));
+    plan(&bench, 7300, 2, &format!("{settings} --out plan"));
     let roster = "--roster plan/seat-1/race-0000/roster.json";
-    let commands = [
-        "fleet run plan/seat-0 --data data-0 --out host-0",
-        &format!("peer --key plan/seat-1/key {roster} --data data-1 {settings}"),
-    ];
-    commands.map(|it| unread(&bench, it)).into_iter().for_each(|peer| ends_quietly(peer, 0));
+    let host = unread(&bench, "fleet run plan/seat-0 --data data-0 --out host-0");
+    // Its reader goes once it has the entry.
+    let (said, pipe) = io::pipe().unwrap();
+    let peer = format!("peer --announce --key plan/seat-1/key {roster} --data data-1 {settings}");
+    let peer = Running::spawn(bench.command(&peer).stdout(pipe));
+    let entry = BufReader::new(said).lines().next().unwrap().unwrap();
+    std::fs::create_dir_all(bench.path("host-1/race-0000")).unwrap();
+    bench.write("host-1/race-0000/entry.txt", &entry);
+    make_rosters(&bench, 2, 1);
+    [host, peer].into_iter().for_each(|it| ends_quietly(it, 0));
     bench.ok(&format!("verify host-0/race-0000/seat-0.result.json {roster}"));
     bench.ok(&format!("verify data-1/result.json {roster}"));
     assert!(bench.path("host-0/race-0000/seat-0.replay").exists());

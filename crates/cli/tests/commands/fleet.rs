@@ -5,6 +5,7 @@ use std::fs::File;
 use nix::sys::signal::Signal;
 
 use crate::by_hand::host;
+use crate::one_start::LIFE;
 use crate::orphans::{children, status};
 use crate::{Bench, Running, wait_until};
 
@@ -24,6 +25,20 @@ pub fn make_rosters(bench: &Bench, hosts: usize, races: usize) {
     wait_until("all wait", || (0..hosts).all(|host| (0..races).all(|race| has_entry(host, race))));
     let folders = String::from_iter((0..hosts).rev().map(|host| format!(" host-{host}")));
     bench.ok(&format!("fleet roster plan{folders}"));
+}
+
+/// A plan of two hosts in the folder `name`, with a roster of lives that no process has.
+fn plan_that_is_not_to_start(bench: &Bench, name: &str) {
+    plan(bench, 7200, 2, &format!("--out {name}"));
+    for seat in 0..2 {
+        let key = skidline_net::read_key(&bench.path(&format!("{name}/seat-{seat}/key"))).unwrap();
+        std::fs::create_dir_all(bench.path(&format!("{name}-{seat}/race-0000"))).unwrap();
+        bench.write(
+            &format!("{name}-{seat}/race-0000/entry.txt"),
+            &format!("{}{LIFE}", key.public()),
+        );
+    }
+    bench.ok(&format!("fleet roster {name} {name}-0 {name}-1"));
 }
 
 #[test]
@@ -70,7 +85,7 @@ fn a_host_that_crashes_is_run_again_and_every_race_is_gathered() {
 #[test]
 fn two_records_of_one_seat_are_not_gathered() {
     let bench = Bench::new();
-    plan(&bench, 7200, 2, "--can-run-twice --out plan");
+    plan_that_is_not_to_start(&bench, "plan");
     for host in ["plan/seat-0", "plan/seat-1"] {
         bench.write(&format!("{host}/race-0000/seat-0.jsonl"), host);
     }
@@ -90,7 +105,7 @@ fn two_records_of_one_seat_are_not_gathered() {
 #[test]
 fn an_older_copy_of_a_record_does_not_replace_the_whole_one() {
     let bench = Bench::new();
-    plan(&bench, 7200, 2, "--can-run-twice --out plan");
+    plan_that_is_not_to_start(&bench, "plan");
     for trace in ["first\nsecond\n", "first\n"] {
         bench.write("plan/seat-0/race-0000/seat-0.jsonl", trace);
         bench.start("fleet gather plan/seat-0 --out run").finish();
@@ -101,8 +116,8 @@ fn an_older_copy_of_a_record_does_not_replace_the_whole_one() {
 #[test]
 fn plans_are_not_mixed_up() {
     let bench = Bench::new();
-    plan(&bench, 7200, 2, "--can-run-twice --out plan");
-    plan(&bench, 7200, 2, "--can-run-twice --out other");
+    plan_that_is_not_to_start(&bench, "plan");
+    plan_that_is_not_to_start(&bench, "other");
     bench.fails("fleet gather plan/seat-0 other/seat-1 --out run", 2, "another plan");
     bench.fails("fleet run plan/seat-0 --data data --out other/seat-0", 2, "another plan");
     bench.fails("fleet plan 127.0.0.1:1 127.0.0.1:2 --out plan", 2, "key file");
@@ -110,33 +125,32 @@ fn plans_are_not_mixed_up() {
 }
 
 #[test]
-fn a_plan_that_can_run_twice_must_be_started_within_an_hour_unless_told_otherwise() {
-    let bench = Bench::new();
-    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    for (flag, seconds) in [("", 3600), ("--start-within 90", 90)] {
-        let before = now();
-        plan(&bench, 7200, 2, &format!("--can-run-twice {flag} --out {seconds}"));
-        let path = bench.path(&format!("{seconds}/seat-1/race-0000/roster.json"));
-        let start_by = skidline_net::RosterFile::read(&path).unwrap().roster.start_by().unwrap();
-        assert!((before..=now()).contains(&(start_by - seconds)));
-    }
-}
-
-#[test]
 fn a_host_whose_record_can_not_be_written_races_and_says_so_at_the_end() {
     let bench = Bench::new();
-    plan(&bench, 7250, 2, "--can-run-twice --seconds 3 --lobby-seconds 25 --out plan");
-    let _rival = run(&bench, 1);
-    let output = bench.start("fleet run plan/seat-0 --data data --out /proc/skidline").finish();
+    plan(&bench, 7250, 2, "--seconds 3 --lobby-seconds 25 --out plan");
+    // It takes the entry, without which there is no race, and nothing of the race.
+    std::fs::create_dir_all(bench.path("host-0/race-0000")).unwrap();
+    for name in ["seat-0.jsonl", "seat-0.result.json", "seat-0.replay"] {
+        let file = bench.path("host-0/race-0000").join(name);
+        std::fs::create_dir(file).unwrap();
+    }
+    let [host, _rival] = [0, 1].map(|seat| run(&bench, seat));
+    make_rosters(&bench, 2, 1);
+    let output = host.finish();
+    assert!(String::from_utf8(output.stdout).unwrap().contains("race-0000: finished"));
+    assert_eq!(output.status.code(), Some(1));
+    let output = bench.start("fleet run plan/seat-0 --data data-0 --out /proc/skidline").finish();
     assert!(output.stdout.starts_with(b"race-0000: finished") && output.status.code() == Some(1));
-    bench.ok("verify data/race-0000/result.json --roster plan/seat-0/race-0000/roster.json");
+    bench.ok("verify data-0/race-0000/result.json --roster plan/seat-0/race-0000/roster.json");
 }
 
 #[test]
 fn a_host_that_is_run_again_on_an_old_data_folder_takes_nothing_from_its_record() {
     let bench = Bench::new();
-    plan(&bench, 7270, 2, "--can-run-twice --seconds 3 --lobby-seconds 25 --out plan");
-    let _said = [0, 1].map(|seat| run(&bench, seat)).map(Running::ok);
+    plan(&bench, 7270, 2, "--seconds 3 --lobby-seconds 25 --out plan");
+    let hosts = [0, 1].map(|seat| run(&bench, seat));
+    make_rosters(&bench, 2, 1);
+    let _said = hosts.map(Running::ok);
     // Or the peer would stay to pass it on.
     let result = File::options().append(true).open(bench.path("data-0/race-0000/result.json"));
     result.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();

@@ -7,24 +7,19 @@ use std::process::{Command, Stdio};
 use nix::sys::signal::Signal;
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
-use serde_json::Value;
 
-use crate::by_hand::{enrol, host, peer};
+use crate::by_hand::{enrol, enrol_again, enter, host, peer};
 use crate::one_start::assert_no_start;
+use crate::orphans::{children, status};
 use crate::{Bench, Running, fleet, wait_until};
 
 /// A duel of the same keys, in the same data folders.
 fn race_again(bench: &Bench, port: u16) {
-    let roster: Value = serde_json::from_str(&bench.read("roster.json")).unwrap();
-    let entry = |seat: u16| {
-        let key = roster["keys"][usize::from(seat)].as_str().unwrap();
-        format!("{key}@{}:{}", host(), port + seat)
-    };
-    bench.ok(&format!("roster --can-run-twice {} {} --out next.json", entry(0), entry(1)));
+    enrol_again(bench, port, "--out next.json");
     let start = |seat| {
-        bench.start(&format!(
-            "peer --roster next.json --key {seat}.key --data data-{seat} --seconds 3"
-        ))
+        let peer =
+            format!("peer --roster next.json --key {seat}.key --data data-{seat} --seconds 3");
+        enter(bench, seat, &mut bench.command(&peer))
     };
     for output in [0, 1].map(start).map(Running::finish) {
         assert!(output.stdout.starts_with(b"finished"));
@@ -66,17 +61,6 @@ fn a_folder_of_the_last_release_is_moved_aside() {
 }
 
 #[test]
-fn the_last_releases_note_stops_a_second_start() {
-    let bench = crate::by_hand::enrol_with(&[7820, 7821], "--race heat");
-    let note = format!("begun-{}", &skidline_sync::Hash::of(b"heat").to_string()[..16]);
-    for folder in ["data-0", "data-1"] {
-        fs::create_dir(bench.path(folder)).unwrap();
-        bench.write(&format!("{folder}/{note}"), "");
-    }
-    assert_no_start(&bench, ["seat-0.jsonl", "seat-1.jsonl"], |seat| peer(&bench, seat, ""));
-}
-
-#[test]
 fn a_result_of_a_later_version_is_neither_taken_for_absent_nor_overwritten() {
     let bench = enrol(&[7830, 7831]);
     [0, 1].map(|seat| peer(&bench, seat, "--seconds 3")).into_iter().for_each(|it| drop(it.ok()));
@@ -95,9 +79,9 @@ fn a_race_on_full_disks_is_not_run_again_once_there_is_room() {
     let on_a_full_disk = |seat| {
         let mut shell = Command::new("sh");
         let flags = format!("--roster roster.json --key {seat}.key --data data-{seat} --seconds 3");
-        shell.args(["-c", &format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" peer {flags}")]);
+        shell.args(["-c", &format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" peer {flags} \"$@\"")]);
         shell.arg(env!("CARGO_BIN_EXE_skidline")).current_dir(&bench.0);
-        Running::spawn(shell.stdout(Stdio::piped()).stderr(Stdio::piped()))
+        enter(&bench, seat, shell.stdout(Stdio::piped()).stderr(Stdio::piped()))
     };
     assert!(
         [0, 1].map(on_a_full_disk).map(Running::ok).iter().all(|it| it.starts_with("finished"))
@@ -125,18 +109,28 @@ fn a_fleets_second_plan_keeps_the_firsts_results_and_is_not_credited_with_them()
             "fleet run {plan}/seat-{seat} --data data-{seat} --out out-{plan}-{seat}"
         ))
     };
-    for plan in ["a", "b"] {
-        fleet::plan(&bench, 7850, 2, &format!("--can-run-twice --seconds 3 --out {plan}"));
+    for plan in ["a", "b", "barred"] {
+        fleet::plan(&bench, 7850, 2, &format!("--seconds 3 --out {plan}"));
     }
-    let [said, _] = [0, 1].map(|seat| run("a", seat)).map(Running::ok);
+    let begin = |plan: &str| {
+        let hosts = [0, 1].map(|seat| run(plan, seat));
+        let entry = |seat| bench.path(&format!("out-{plan}-{seat}/race-0000/entry.txt"));
+        wait_until("both wait", || (0..2).all(|seat| entry(seat).exists()));
+        bench.ok(&format!("fleet roster {plan} out-{plan}-0 out-{plan}-1"));
+        hosts
+    };
+    let [said, _] = begin("a").map(Running::ok);
 
     let in_the_way = std::net::UdpSocket::bind((host(), 7850)).unwrap();
-    assert!(!run("b", 0).finish().status.success());
-    assert!(!bench.path("out-b-0/race-0000/seat-0.result.json").exists());
-    drop(in_the_way);
+    let [barred, rival] = begin("barred");
+    assert!(!barred.finish().status.success());
+    assert!(!bench.path("out-barred-0/race-0000/seat-0.result.json").exists());
+    let peers = children(rival.pid());
+    drop((in_the_way, rival));
+    wait_until("its peer is gone", || peers.iter().all(|&pid| status(pid).is_none()));
 
-    [0, 1].map(|seat| run("b", seat)).into_iter().for_each(|it| drop(it.ok()));
-    assert_eq!(run("a", 0).ok(), said);
+    begin("b").into_iter().for_each(|it| drop(it.ok()));
+    assert_eq!(Some(run("a", 0).ok().trim_end()), said.lines().last());
     for plan in ["a", "b"] {
         let race = format!("out-{plan}-0/race-0000");
         bench.ok(&format!("verify {race}/seat-0.result.json --roster {race}/roster.json"));

@@ -10,7 +10,6 @@ mod disks;
 mod fleet;
 mod folders;
 mod held;
-mod known_issues;
 mod log;
 mod one_start;
 mod orphans;
@@ -33,14 +32,14 @@ use nix::unistd::Pid;
 use serde_json::Value;
 
 /// A folder to run commands in.
-struct Bench(tempfile::TempDir);
+struct Bench(tempfile::TempDir, by_hand::Lobby);
 
 /// A command under way. It is killed if the test fails first.
 struct Running(Option<Child>);
 
 impl Bench {
     fn new() -> Bench {
-        Bench(tempfile::tempdir().unwrap())
+        Bench(tempfile::tempdir().unwrap(), Default::default())
     }
 
     fn path(&self, name: &str) -> PathBuf {

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use nix::libc::{ENETRESET, ENOBUFS};
 
-use crate::by_hand::{enrol, host, peer};
+use crate::by_hand::{announce, enrol, enter, host, peer};
 use crate::{Bench, Running, wait_until};
 
 const SEAT_0: &str = "peer --roster roster.json --key 0.key --data data-0 --trace seat-0.jsonl";
@@ -48,7 +48,7 @@ fn so_is_a_result_whose_writer_was_killed_before_it_could() {
     let bench = enrol(&[7900, 7901]);
     let mut first = shimmed(&bench, &format!("{SEAT_0} --seconds 3"));
     let _rival = peer(&bench, 1, "--seconds 3");
-    assert!(!Running::spawn(first.env("DIE_BEFORE_SYNC", "1")).finish().status.success());
+    assert!(!enter(&bench, 0, first.env("DIE_BEFORE_SYNC", "1")).finish().status.success());
     bench.write("synced", "");
     let said = Running::spawn(&mut shimmed(&bench, &format!("{SEAT_0} --seconds 3"))).ok();
     assert!(said.starts_with("finished") && is_synced(&bench, "data-0/result.json", "data-0"));
@@ -58,14 +58,17 @@ fn so_is_a_result_whose_writer_was_killed_before_it_could() {
 #[ignore = "needs a C compiler"]
 fn so_is_a_spectators_result() {
     let bench = enrol(&[7910, 7911]);
-    let mut feeder = bench.command(&format!("{SEAT_0} --seconds 8 --feed {}:0", host()));
+    let mut feeder = bench.command(&format!("{SEAT_0} --announce --seconds 8 --feed {}:0", host()));
     let _feeder = Running::spawn(feeder.stdout(std::fs::File::create(bench.path("said")).unwrap()));
+    wait_until("it has announced", || bench.read("said").ends_with('\n'));
+    announce(&bench, 0, &bench.read("said"));
+    let _rival = peer(&bench, 1, "--seconds 8");
     let link =
         || Some(bench.read("said").split_once("skidline watch ")?.1.split_once('\n')?.0.to_owned());
     wait_until("it prints a link", || link().is_some());
     let mut watch =
         shimmed(&bench, &format!("watch --headless {} --result seen.json", link().unwrap()));
-    let (watch, _rival) = (Running::spawn(&mut watch), peer(&bench, 1, "--seconds 8"));
+    let watch = Running::spawn(&mut watch);
     assert!(watch.ok().contains("Result verified") && is_synced(&bench, "seen.json", ""));
 }
 
@@ -77,7 +80,7 @@ fn one_bad_read_does_not_end_a_race() {
         let bench = enrol(&[port, port + 1]);
         let mut first = shimmed(&bench, &format!("{SEAT_0} --seconds 3"));
         let _rival = peer(&bench, 1, "--seconds 3");
-        let said = Running::spawn(first.env("BAD_READ", error.to_string())).ok();
+        let said = enter(&bench, 0, first.env("BAD_READ", error.to_string())).ok();
         assert!(said.starts_with("finished") && bench.path("refused").exists(), "{said}");
     }
 }
@@ -88,7 +91,7 @@ fn one_bad_read_does_not_end_a_race() {
 fn a_peers_clock_counts_the_suspends_that_it_lives_through_and_no_earlier_one() {
     let bench = enrol(&[7930, 7931]);
     let mut sleeper = shimmed(&bench, &format!("{SEAT_0} --seconds 600"));
-    let (sleeper, _rival) = (Running::spawn(&mut sleeper), peer(&bench, 1, "--seconds 600"));
+    let (sleeper, _rival) = (enter(&bench, 0, &mut sleeper), peer(&bench, 1, "--seconds 600"));
     let times =
         |trace| Vec::from_iter(bench.lines(trace).iter().map(|it| it["t"].as_f64().unwrap() / 1e6));
     wait_until("both race", || {

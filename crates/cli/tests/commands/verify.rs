@@ -93,7 +93,7 @@ fn signed_result(roster: &Roster, signers: [usize; 5], restarted: Option<Seat>) 
 #[test]
 fn two_results_that_conflict_name_the_keys_that_lied_and_not_one_that_restarted() {
     let (bench, keys) = (Bench::new(), PerSeat::from_fn(|seat| key(seat).public()).0);
-    let roster = Roster::that_can_run_twice("fork", &keys).unwrap();
+    let roster = Roster::new("fork", &keys, &[Bytes([1; _]); 8]).unwrap();
     bench.write("a", &signed_result(&roster, [0, 1, 2, 3, 4], None));
     bench.write("b", &signed_result(&roster, [3, 4, 5, 6, 7], None));
     bench.write("restart", &signed_result(&roster, [3, 4, 5, 6, 7], Seat::new(4)));

@@ -4,13 +4,17 @@ use std::fs::File;
 
 use nix::sys::signal::Signal;
 
-use crate::by_hand::{enrol, host};
+use crate::by_hand::{announce, enrol, enter, host, make_up_roster};
 use crate::{Bench, Running, wait_until};
 
-/// Starts a command that prints a link for spectators, and gives that link too.
+/// Starts a command that prints a link for spectators, and gives that link too. A racer is seat 0, and the last to enter.
 fn feeding(bench: &Bench, name: &str, arguments: &str) -> (Running, String) {
     let said = File::create(bench.path(name)).unwrap();
     let running = Running::spawn(bench.command(arguments).stdout(said));
+    if arguments.contains("--announce") {
+        wait_until("it has announced", || bench.read(name).ends_with('\n'));
+        announce(bench, 0, &bench.read(name));
+    }
     let link =
         || Some(bench.read(name).split_once("skidline watch ")?.1.split_once('\n')?.0.into());
     wait_until("it prints a link", || link().is_some());
@@ -22,11 +26,11 @@ fn one_who_comes_late_is_fed_by_another_spectator_and_both_save_the_racers_resul
     let (bench, host) = (enrol(&[7601, 7602, 7603]), host());
     let peer =
         |seat| format!("peer --roster roster.json --key {seat}.key --data data-{seat} --seconds 9");
-    let others = [1, 2].map(|seat| bench.start(&peer(seat)));
+    let others = [1, 2].map(|seat| enter(&bench, seat, &mut bench.command(&peer(seat))));
     let (racer, link) = feeding(
         &bench,
         "racer",
-        &format!("{} --trace trace --feed {host}:0 --hold-back 1", peer(0)),
+        &format!("{} --announce --trace trace --feed {host}:0 --hold-back 1", peer(0)),
     );
     let watch = "watch --headless --roster roster.json";
     let (early, link) =
@@ -43,6 +47,7 @@ fn one_who_comes_late_is_fed_by_another_spectator_and_both_save_the_racers_resul
     }
 
     let other = enrol(&[7604, 7605]);
+    make_up_roster(&other);
     other.fails(&format!("{watch} {link}"), 2, "not to the race of roster.json");
 }
 
@@ -51,8 +56,8 @@ fn a_peer_that_restarts_with_the_result_gives_it_to_a_spectator() {
     let (bench, host) = (enrol(&[7611, 7612]), host());
     let peer =
         |seat| format!("peer --roster roster.json --key {seat}.key --data data-{seat} --seconds 8");
-    let feeder = format!("{} --feed {host}:7613", peer(0));
-    let other = bench.start(&peer(1));
+    let feeder = format!("{} --announce --feed {host}:7613", peer(0));
+    let other = enter(&bench, 1, &mut bench.command(&peer(1)));
     let (racer, link) = feeding(&bench, "racer", &feeder);
     let watch = format!("watch --headless --roster roster.json {link} --result seen.json");
     let said = File::create(bench.path("fan")).unwrap();

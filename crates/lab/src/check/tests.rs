@@ -959,20 +959,15 @@ fn a_result_is_owed_exactly_while_a_quorum_stays_in_touch() {
 }
 
 #[test]
-fn five_must_start_if_the_roster_names_their_lives_and_otherwise_six() {
-    let owed = |absent: &str, names_lives: bool| {
-        let mut race = no_result(Fixture::new(&format!("kind='absent', seats={absent}"), &[]));
-        if names_lives {
-            let lives = [skidline_sync::Bytes([1; 8]); 8];
-            race.record.roster = race.record.roster.with_first_lives(&lives).unwrap();
-        }
+fn five_must_start() {
+    let owed = |absent: &str| {
+        let race = no_result(Fixture::new(&format!("kind='absent', seats={absent}"), &[]));
         // They don't start, so they sign nothing.
         let race =
             (0..8).fold(race, |race, index| race.without(index, |e| matches!(e, Input { .. })));
         race.verdict().to_string().contains("no result, though")
     };
-    assert!(owed("[0,1]", false) && !owed("[0,1,2]", false));
-    assert!(owed("[0,1,2]", true) && !owed("[0,1,2,3]", true));
+    assert!(owed("[0,1]") && owed("[0,1,2]") && !owed("[0,1,2,3]"));
 }
 
 /// Each of `seats` ends `left` soon after it is told to quit, at `frame`.

@@ -101,7 +101,6 @@ impl<'a> Timeliness<'a> {
             lines: timeliness.lines.as_ref(),
             seats,
             honest,
-            starters: if roster.starts_once() { 0 } else { (seats.len() / 2 + 2).min(seats.len()) },
             started: lives()
                 .filter_map(|life| Some(clocks.at(life, life.inputs().next()?.0)))
                 .min()
@@ -174,8 +173,6 @@ struct Field<'a> {
     lines: Option<&'a Lines<'a>>,
     seats: Seats,
     honest: Seats,
-    /// The least quorum for the start. With no first lives it is a majority and one more, as the protocol says.
-    starters: usize,
     /// When the first input was signed.
     started: Us,
     /// A real machine woke them later than a simulated one may.
@@ -331,8 +328,7 @@ impl Field<'_> {
         let mut quorums = quorums(able, &touch, |group| {
             self.seats - overdue - group.iter().flat_map(|seat| state.knows[seat]).collect()
         });
-        let least = if during.start < self.started { self.starters } else { 0 };
-        quorums.retain(|&group| group.len() >= least && !(group - state.staying).is_empty());
+        quorums.retain(|&group| !(group - state.staying).is_empty());
         let beside_a_quorum = |touch: &PerSeat<Seats>| {
             (self.honest - away)
                 .filter(|seat| quorums.iter().any(|&group| (group - touch[seat]).is_empty()))

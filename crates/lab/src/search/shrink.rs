@@ -26,7 +26,6 @@ fn simplifications(scenario: &Scenario) -> Vec<Scenario> {
     with(&|s| (s.game.display_hz, s.game.one_thread) = (0.0, false));
     with(&|s| (s.game.step_us, s.game.state_bytes) = (0, 0));
     with(&|s| s.config = ConfigSpec::default());
-    with(&|s| s.can_run_twice = false);
     with(&|s| s.seats.clear());
     with(&|s| s.network = NetworkSpec::default());
     for index in 0..scenario.faults.len() {

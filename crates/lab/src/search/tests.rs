@@ -48,10 +48,3 @@ fn liars_stay_within_what_can_be_survived() {
         assert!(liars < 2 || scenario.steady().len() > liars);
     }
 }
-
-#[test]
-fn rosters_are_drawn_with_first_lives_and_without() {
-    let plans = Vec::from_iter((0..200).map(|index| plan(Seed(1), index)));
-    assert!(plans.iter().all(|it| it.roster.starts_once() != it.scenario.can_run_twice));
-    assert!((10..50).contains(&plans.iter().filter(|it| it.scenario.can_run_twice).count()));
-}

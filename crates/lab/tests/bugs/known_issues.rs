@@ -38,8 +38,6 @@ macro_rules! known {
 }
 
 known! {
-    three_of_four_start_with_no_first_lives, "known issue R9":
-        "three-of-four-with-no-first-lives" => ResultFor(&[0]);
     liars_and_a_cut_give_no_second_result, "known issue X1":
         "two-liars-and-a-cut" => OneResult,
         "one-liar-of-three-and-a-cut" => OneResult,

@@ -93,9 +93,9 @@ fn it_takes_a_quorum_of_different_remaining_seats() {
 fn another_races_roster_proves_nothing() {
     let (plan, result) = genuine();
     let other_players = Plan::new(plan.scenario.clone(), Seed(2)).roster;
+    let lives = skidline_sync::PerSeat::from_fn(|seat| plan.life(seat, 0));
     let rematch =
-        Roster::that_can_run_twice("rematch", &plan.keys.0.each_ref().map(|key| key.public()))
-            .unwrap();
+        Roster::new("rematch", &plan.keys.0.each_ref().map(|key| key.public()), &lives.0).unwrap();
     for roster in [other_players, rematch] {
         assert_eq!(rejection(&result.to_string(), &roster), Some(InvalidResult::UnprovedRuling(0)));
     }

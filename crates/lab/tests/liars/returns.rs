@@ -11,7 +11,7 @@ use skidline_lab::seed::Seed;
 use skidline_lab::sim::{Finished, Passage, Sim};
 use skidline_lab::trace::Entry;
 use skidline_sync::wire::{Header, Message, Packet, Part, Parts, encode};
-use skidline_sync::{Change, PerSeat, RaceResult, Roster, Seat, SecretKey, Time};
+use skidline_sync::{Change, PerSeat, Roster, Seat, SecretKey, Time};
 
 use crate::race::{
     ALONE, FAR, KILL, NEAR, Race, Setting, THREE, lie, link_keys, plan, seat, settings,
@@ -128,15 +128,16 @@ fn run_with_script(plan: &Plan, liar: Seat, script: Script) -> Finished {
     finished
 }
 
-/// The race and script for a roster that has raced before, under the name that `rename` gives.
-fn rerun(it: Setting, rename: fn(&str) -> String) -> (Plan, Finished, Script) {
-    let mut plan = plan(it.network, 10, it.seed, &[KILL]);
-    let keys = plan.keys.0.each_ref().map(SecretKey::public);
-    // Only a roster that names no first lives can race twice.
-    plan.roster = Roster::that_can_run_twice(plan.roster.race(), &keys).unwrap();
-    let roster = Roster::that_can_run_twice(rename(plan.roster.race()), &keys).unwrap();
-    let (earlier, script) = overhear(&Plan { lives: Seed(0), roster, ..plan.clone() }, seat(6));
-    (plan, earlier, script)
+/// The race, and the script of an earlier one of the same keys under the name that `rename` gives.
+/// If that is the same name, the earlier one had other first lives.
+fn rerun(it: Setting, rename: fn(&str) -> String) -> (Plan, Script) {
+    let plan = plan(it.network, 10, it.seed, &[KILL]);
+    let (name, keys) = (rename(plan.roster.race()), plan.keys.0.each_ref().map(SecretKey::public));
+    let lives =
+        PerSeat::from_fn(|seat| plan.life(seat, 9 * usize::from(name == plan.roster.race())));
+    let roster = Roster::new(name, &keys, &lives.0).unwrap();
+    let (_, script) = overhear(&Plan { lives: Seed(0), roster, ..plan.clone() }, seat(6));
+    (plan, script)
 }
 
 fn survives_script(plan: Plan, script: Script) {
@@ -157,7 +158,7 @@ fn survives_script(plan: Plan, script: Script) {
 #[test]
 fn nothing_from_another_race_of_the_same_players_counts() {
     for it in settings() {
-        let (plan, _, script) = rerun(it, |name| format!("before {name}"));
+        let (plan, script) = rerun(it, |name| format!("before {name}"));
         survives_script(plan, script);
     }
 }
@@ -165,11 +166,11 @@ fn nothing_from_another_race_of_the_same_players_counts() {
 /// Join requests aren't bound to the start. They get a race of their own, because the bad signatures of
 /// the rest soon end all checks on the link.
 #[test]
-fn once_started_a_second_run_of_a_roster_takes_nothing_from_the_first() {
+fn once_started_a_second_race_of_one_name_takes_nothing_from_the_first() {
     let is_join_request =
         |part: &Part| matches!(part, Part::Gossip(it) if matches!(**it, Message::JoinRequest(_)));
     for it in settings() {
-        let (plan, _, mut script) = rerun(it, str::to_owned);
+        let (plan, mut script) = rerun(it, str::to_owned);
         script.retain(|(at, part)| {
             *at > Time(1_500_000) && (it.gang != ALONE || is_join_request(part))
         });
@@ -177,20 +178,11 @@ fn once_started_a_second_run_of_a_roster_takes_nothing_from_the_first() {
     }
 }
 
-/// A process that is shown a start can't tell that it isn't a restart of that race, and mustn't
-/// try. So the second run never begins, and whoever gets a result gets the first one again.
+/// The first lives are part of what a race is, so the first one's start does not hold up the second.
 #[test]
-fn the_first_runs_start_keeps_a_second_from_having_another_result() {
-    let (plan, earlier, script) =
-        rerun(Setting { network: NEAR, gang: ALONE, seed: 1 }, str::to_owned);
-    let statements = |race: &Finished| {
-        let files = race.record.results.0.iter().flatten();
-        HashSet::<_>::from_iter(files.map(|file| RaceResult::from_json(file).unwrap().statement))
-    };
-    let second = run_with_script(&plan, seat(6), script);
-    assert_eq!(statements(&second), statements(&earlier));
-    let mut lines = second.record.traces.0.iter().flatten();
-    assert!(!lines.any(|line| matches!(line.entry, Entry::Input { .. })));
+fn nor_does_it_in_its_lobby() {
+    let (plan, script) = rerun(Setting { network: NEAR, gang: ALONE, seed: 1 }, str::to_owned);
+    survives_script(plan, script);
 }
 
 /// This one works: see the threat model. What it must not do is harm anyone who stays.

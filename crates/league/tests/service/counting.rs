@@ -73,10 +73,8 @@ async fn only_what_verifies_against_the_leagues_own_roster_counts() {
     altered.statement = good.statement.replace("[0,1,2,", "[2,1,0,");
     // One player and seven keys of its own making, under the race's name.
     let keys = [vec![key.clone()], keys(7)].concat();
-    let roster =
-        Roster::that_can_run_twice(race.id(), &Vec::from_iter(keys.iter().map(|it| it.public())))
-            .unwrap();
-    let roster = roster.with_first_lives(&[Default::default(); 8]).unwrap();
+    let public = Vec::from_iter(keys.iter().map(|it| it.public()));
+    let roster = Roster::new(race.id(), &public, &[Default::default(); 8]).unwrap();
     let invented = Notary::start(&roster, keys, roster.seats());
     let finish = |notary: Notary| notary.finish(order("01234567"));
     for bad in [finish(too_few), altered, finish(invented), finish(other.start())] {

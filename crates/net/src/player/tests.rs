@@ -25,9 +25,10 @@ impl Game for Idle {
 
 fn player(folder: &TempDir) -> Player<Idle> {
     let keys = [fresh_key(), fresh_key()];
-    let roster = Roster::that_can_run_twice("idle", &keys.each_ref().map(SecretKey::public));
+    let lives = [fresh_life(), fresh_life()];
+    let roster = Roster::new("idle", &keys.each_ref().map(SecretKey::public), &lives);
     let [key, _] = keys;
-    let setup = Setup::new(roster.unwrap(), key, fresh_life());
+    let setup = Setup::new(roster.unwrap(), key, lives[0]);
     let udp = Udp::new(UdpSocket::bind("127.0.0.1:0").unwrap(), PerSeat::default()).unwrap();
     let data = DataFolder::new(folder.path());
     Player::start(Idle, setup, udp, data, Threads::One).unwrap()

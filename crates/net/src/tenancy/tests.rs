@@ -4,7 +4,8 @@ use super::*;
 use crate::fresh_key;
 
 fn roster(name: &str) -> Roster {
-    Roster::that_can_run_twice(name, &[fresh_key().public(), fresh_key().public()]).unwrap()
+    Roster::new(name, &[fresh_key().public(), fresh_key().public()], &[Default::default(); 2])
+        .unwrap()
 }
 
 /// A new process, which has taken the folder.

@@ -65,17 +65,17 @@ impl fmt::Debug for SecretKey {
 
 /// The name of a race and its players' keys: all that a verifier has to trust.
 ///
-/// In JSON it is `{"race": ID, "keys": [HEX, ...]}`, with `"protocol"`, `"build"`, `"first_lives"`,
-/// `"can_run_twice"` and `"start_by"` if it has them, and other fields are ignored. Pass it round in a text
-/// format such as that: its binary form is only what the race's hash is taken of.
+/// In JSON it is `{"race": ID, "keys": [HEX, ...], "first_lives": [HEX, ...]}`, with `"protocol"`, `"build"`
+/// and `"start_by"` if it has them, and other fields are ignored. Pass it round in a text format such as that:
+/// its binary form is only what the race's hash is taken of.
+///
+/// A file with no first lives is read, so that what earlier versions saved can be checked. It is never raced.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "RosterFile")]
 pub struct Roster {
     race: String,
     keys: Vec<VerificationKey>,
     first_lives: Option<Vec<Life>>,
-    /// Its maker left out the first lives on purpose.
-    can_run_twice: bool,
     start_by: Option<u64>,
     protocol: Option<u32>,
     build: Option<String>,
@@ -110,19 +110,10 @@ impl Roster {
         keys: &[PublicKey],
         first_lives: &[Life],
     ) -> Result<Roster, RosterError> {
-        Roster::that_can_run_twice(race, keys)?.with_first_lives(first_lives)
+        Roster::of_keys(race.into(), keys)?.with_first_lives(first_lives)
     }
 
-    /// A roster with no first lives, for a race whose processes can't be asked for them.
-    ///
-    /// If enough of its seats lose their disks, they race again, and **two results verify**.
-    ///
-    /// That is why it has to be asked for, here or by `"can_run_twice"` in a file. All that it gains is that the
-    /// roster can come first, and the time that saves was not measured. See `journal/bugs/W1-a-race-is-run-twice.md`.
-    pub fn that_can_run_twice(
-        race: impl Into<String>,
-        keys: &[PublicKey],
-    ) -> Result<Roster, RosterError> {
+    fn of_keys(race: String, keys: &[PublicKey]) -> Result<Roster, RosterError> {
         if !(2..=MAX_SEATS).contains(&keys.len()) {
             return Err(RosterError::Size(keys.len()));
         }
@@ -138,9 +129,8 @@ impl Roster {
                 .ok_or(RosterError::BadKey(seat))
         };
         let keys = keys.iter().enumerate().map(check).collect::<Result<_, _>>()?;
-        let (race, protocol) = (race.into(), Some(PROTOCOL_VERSION));
         let (first_lives, start_by, build) = (None, None, None);
-        Ok(Roster { race, keys, first_lives, can_run_twice: true, start_by, protocol, build })
+        Ok(Roster { race, keys, first_lives, start_by, protocol: Some(PROTOCOL_VERSION), build })
     }
 
     /// Names the life of each seat's first process, as [`new`](Roster::new) does. They are part of what the race is.
@@ -148,16 +138,14 @@ impl Roster {
         if lives.len() != self.keys.len() {
             return Err(RosterError::FirstLives(lives.len()));
         }
-        Ok(Roster { first_lives: Some(lives.into()), can_run_twice: false, ..self })
+        Ok(Roster { first_lives: Some(lives.into()), ..self })
     }
 
     /// Sets the second of Unix time after which no process helps to start the race.
     ///
-    /// It is for a roster that is made before its processes, and is not part of what the race is.
-    ///
-    /// It ends the time in which a roster with no first lives can be raced twice; nothing of that was measured. It is
-    /// off since first lives need no deadline, and one trusts each machine's clock. Set it for every roster that can
-    /// run twice. See "One start" in `journal/roll.md`.
+    /// It is not part of what the race is. It tells a matchmaker when a race that has not begun never will, so that
+    /// its players can be given another; nothing of that was measured. It is off since it trusts each machine's clock.
+    /// Set it where somebody waits for the result, as a league does. See "One start" in `journal/roll.md`.
     pub fn with_start_by(self, unix_seconds: u64) -> Roster {
         Roster { start_by: Some(unix_seconds), ..self }
     }
@@ -187,21 +175,15 @@ impl Roster {
         self.first_lives.as_ref()?.get(seat.index()).copied()
     }
 
-    /// Whether it names first lives, so that its race starts once.
+    /// Whether it names first lives, so that its race starts once. No other roster is raced.
     pub fn starts_once(&self) -> bool {
         self.first_lives.is_some()
-    }
-
-    /// Whether it has no first lives, and does not say that it [can run twice](Roster::that_can_run_twice).
-    /// Only a file can be so, and its writer may not know of the risk.
-    pub fn is_unsafe_unasked(&self) -> bool {
-        !self.starts_once() && !self.can_run_twice
     }
 
     /// Whether the roster lets `life` help to start the race.
     #[doc(hidden)]
     pub fn may_start(&self, seat: Seat, life: Life) -> bool {
-        self.first_life(seat).is_none_or(|first| first == life)
+        self.first_life(seat) == Some(life)
     }
 
     /// The deadline for the start, in seconds of Unix time. A session has no such clock, so whoever
@@ -247,8 +229,6 @@ struct RosterFile {
     build: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     first_lives: Option<Vec<Life>>,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    can_run_twice: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     start_by: Option<u64>,
 }
@@ -256,9 +236,8 @@ struct RosterFile {
 impl TryFrom<RosterFile> for Roster {
     type Error = RosterError;
     fn try_from(file: RosterFile) -> Result<Roster, RosterError> {
-        let RosterFile { race, keys, protocol, build, first_lives, can_run_twice, start_by } = file;
-        let roster = Roster::that_can_run_twice(race, &keys)?;
-        let roster = Roster { can_run_twice, start_by, protocol, build, ..roster };
+        let RosterFile { race, keys, protocol, build, first_lives, start_by } = file;
+        let roster = Roster { start_by, protocol, build, ..Roster::of_keys(race, &keys)? };
         match first_lives {
             Some(lives) => roster.with_first_lives(&lives),
             None => Ok(roster),
@@ -274,7 +253,6 @@ impl Serialize for Roster {
             race: self.race.clone(),
             keys: self.seats().iter().filter_map(|seat| self.key(seat)).collect(),
             first_lives: self.first_lives.clone(),
-            can_run_twice: self.can_run_twice && is_text,
             start_by: self.start_by.filter(|_| is_text),
             protocol: self.protocol.filter(|_| is_text),
             build: self.build.clone().filter(|_| is_text),

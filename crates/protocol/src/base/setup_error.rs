@@ -8,6 +8,13 @@ pub enum SetupError {
     /// `Setup::key` has no seat.
     #[error("the key is not in the roster")]
     NotInRoster,
+    /// The roster was read from a file that names no first lives.
+    #[error(
+        "the roster has no \"first_lives\", so its race could be run twice and have two results. Each process must \
+         first announce a life, for the roster to list in seat order: see `draw_first_life`, `skidline_draw_life` \
+         in C, `Race.DrawLife` in C#, or `skidline peer --announce`"
+    )]
+    NoFirstLives,
     /// A value of `Setup::config` is out of its range.
     #[error("bad settings: {0}")]
     Config(&'static str),

@@ -6,7 +6,7 @@ use crate::protocol::agreement::{Ballot, Round};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::lineup::Lineup;
 use crate::protocol::mark::Term;
-use crate::protocol::ruling::{Decision, Height, Ruling, Tally, quorum, start_quorum};
+use crate::protocol::ruling::{Decision, Height, Ruling, Tally, quorum};
 use crate::protocol::signing::{Binding, Certificate, Signable, SignedKind, SigningContext};
 use crate::{Certified, Change, Frame, Life, Outcome, Roster, Seat, Seats, Why};
 
@@ -55,15 +55,12 @@ pub struct Log {
     /// The members at each height, up to and including the present one.
     members: Vec<Seats>,
     lineup: Lineup,
-    start_quorum: usize,
 }
 
 impl Log {
     pub fn new(roster: &Roster) -> Log {
         let (seats, entries) = (roster.seats(), Vec::new());
-        let named = seats.iter().all(|seat| roster.first_life(seat).is_some());
-        let start_quorum = if named { quorum(seats.len()) } else { start_quorum(seats.len()) };
-        Log { entries, members: vec![seats], lineup: Lineup::new(seats), start_quorum }
+        Log { entries, members: vec![seats], lineup: Lineup::new(seats) }
     }
 
     /// Checks each entry against the members that the ones before it leave. Fails with the index of a bad one.
@@ -178,7 +175,7 @@ impl Log {
 
     /// The votes that the next ruling needs.
     pub fn quorum(&self) -> usize {
-        if self.started() { self.lineup.quorum() } else { self.start_quorum }
+        self.lineup.quorum()
     }
 
     /// Whether a quorum of the present members signed `votes`, at the present height.

@@ -110,11 +110,5 @@ pub fn minority(members: usize) -> usize {
     members.saturating_sub(1) / 2
 }
 
-/// The votes needed for the start, unless the roster names first lives. A process that restarts
-/// before it may vote twice without knowing, so two of these share one more peer.
-pub fn start_quorum(seats: usize) -> usize {
-    (seats / 2 + 2).min(seats)
-}
-
 #[cfg(test)]
 mod tests;

@@ -55,8 +55,8 @@ impl Room {
     /// Seat 0's display is `phase_us` behind the others'. It has just shown frame 10.
     fn new(schedule: Schedule, rate: Rate, phase_us: u64) -> Room {
         let keys = [0, 1, 2].map(|index| SecretKey::from_seed([index; 32]));
-        let roster =
-            Roster::that_can_run_twice("room", &keys.each_ref().map(SecretKey::public)).unwrap();
+        let lives = [0, 1, 2].map(|index| Bytes([index; _]));
+        let roster = Roster::new("room", &keys.each_ref().map(SecretKey::public), &lives).unwrap();
         let player = |(index, key)| {
             let setup = Setup::new(roster.clone(), key, Bytes([index as u8; _]));
             let game = Tally { seats: 3, stick: !1, ..Tally::default() };

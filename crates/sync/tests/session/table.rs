@@ -45,11 +45,9 @@ impl Table {
     pub fn of(seats: usize, player: impl Fn(usize) -> (Config, Tally)) -> Table {
         let keys: Vec<_> =
             (0..seats).map(|index| SecretKey::from_seed([index as u8; 32])).collect();
-        let roster = Roster::that_can_run_twice(
-            "table",
-            &Vec::from_iter(keys.iter().map(SecretKey::public)),
-        )
-        .unwrap();
+        let lives = Vec::from_iter((0..seats).map(|index| Bytes([index as u8; _])));
+        let public = Vec::from_iter(keys.iter().map(SecretKey::public));
+        let roster = Roster::new("table", &public, &lives).unwrap();
         let peer = |(index, key)| {
             let (roster, life) = (roster.clone(), Bytes([index as u8; _]));
             let (config, game) = player(index);

@@ -1,10 +1,11 @@
 //! Files and peers of other versions of the protocol.
 
 use serde_json::{Value, json};
+use skidline_sync::wire::encode;
 use skidline_sync::{
-    Abandonment, Bytes, Config, Ending, InvalidAbandonment, InvalidReplay, InvalidResult, Obstacle,
-    OtherProtocol, PROTOCOL_VERSION, RaceResult, Replay, Replayed, Roster, Seat, Seats, SecretKey,
-    Session, Setting, Setup, Time, UnreadableVersion,
+    Abandonment, Bytes, Config, Ending, Hash, InvalidAbandonment, InvalidReplay, InvalidResult,
+    Obstacle, OtherProtocol, PROTOCOL_VERSION, RaceResult, Replay, Replayed, Roster, Seat, Seats,
+    SecretKey, Session, Setting, Setup, Time, UnreadableVersion,
 };
 
 use crate::table::Table;
@@ -194,12 +195,31 @@ fn a_file_of_a_version_that_cannot_be_read_is_called_that() {
     assert_eq!(Replay::parse(b"[]").unwrap_err().unreadable(), None);
 }
 
-/// A seat of the race in `datagrams.hex`, whose roster names no version.
+/// The race in `datagrams.hex`, whose roster names no version, but with first lives.
+fn table() -> Roster {
+    let (keys, lives) =
+        ([0, 1].map(|it| SecretKey::from_seed([it; 32]).public()), [0, 1].map(|it| Bytes([it; 8])));
+    serde_json::from_value(json!({ "race": "table", "keys": keys, "first_lives": lives })).unwrap()
+}
+
 fn bare_seat(seat: u8) -> Session<Tally> {
-    let keys = [0, 1].map(|it| SecretKey::from_seed([it; 32]).public());
-    let roster = serde_json::from_value(json!({ "race": "table", "keys": keys })).unwrap();
-    let setup = Setup::new(roster, SecretKey::from_seed([seat; 32]), Bytes([seat; _]));
+    let setup = Setup::new(table(), SecretKey::from_seed([seat; 32]), Bytes([seat; _]));
     Session::new(Tally { seats: 2, ..Tally::default() }, setup, Time(0)).unwrap()
+}
+
+/// A datagram of that file, with the tag that version 3 gives it on a roster with first lives.
+fn with_first_lives(recorded: Vec<u8>) -> Vec<u8> {
+    let [zero, one] = [0, 1].map(|it| SecretKey::from_seed([it; 32]));
+    let tagged = |roster: Vec<u8>| {
+        let link = (one.shared_with(&zero.public()), Hash::of(&roster), 1u8, 0u8);
+        let (key, body) = (
+            blake3::derive_key("skidline/1 link", &encode(&link)),
+            &recorded[..recorded.len() - 5],
+        );
+        [body, &blake3::keyed_hash(&key, body).as_bytes()[..5]].concat()
+    };
+    assert_eq!(tagged(encode(&("table", vec![zero.public(), one.public()]))), recorded);
+    tagged(encode(&table()))
 }
 
 /// Hands it these datagrams in every millisecond of a second. Gives the greetings that it sends.
@@ -216,7 +236,9 @@ fn greetings(session: &mut Session<Tally>, datagrams: &[Vec<u8>]) -> Vec<Vec<u8>
 #[test]
 fn a_peer_of_version_3_is_not_heard_but_is_named_and_greeted() {
     let old = Vec::from_iter(
-        fixture("protocol-3/datagrams.hex").lines().map(|it| hex::decode(it).unwrap()),
+        fixture("protocol-3/datagrams.hex")
+            .lines()
+            .map(|it| with_first_lives(hex::decode(it).unwrap())),
     );
     let mut session = bare_seat(0);
     let sent = greetings(&mut session, &old);

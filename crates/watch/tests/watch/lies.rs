@@ -123,7 +123,8 @@ fn another_roster_is_caught() {
         if let Item::Roster(json) = item {
             let keys = known.plan.keys.0.each_ref().map(|key| key.public());
             *json = serde_json::to_string(
-                &Roster::that_can_run_twice(known.plan.roster.race(), &keys[1..6]).unwrap(),
+                &Roster::new(known.plan.roster.race(), &keys[1..6], &[Default::default(); 5])
+                    .unwrap(),
             )
             .unwrap();
         }
@@ -291,13 +292,10 @@ fn a_racer_who_signs_another_race_for_a_spectator_is_found_out_at_the_next_certi
     assert!((1..=131).contains(&fan.false_frames(&record, seat(0))));
 }
 
-/// The roster names no first lives, so its seats could start the race twice. The liar shows the run that was given up.
+/// A quorum of the keys has signed a second start. The liar shows that run, which was given up.
 #[test]
 fn a_run_of_the_race_that_was_given_up_does_not_keep_a_spectator_from_the_real_one() {
-    let mut plan = plan(4, 16, "");
-    plan.roster =
-        Roster::that_can_run_twice("twice", &plan.keys.0.each_ref().map(|key| key.public())[..4])
-            .unwrap();
+    let plan = plan(4, 16, "");
     let context = SigningContext::new(plan.roster.clone());
     let mut stadium = Stadium::new(&plan);
     stadium.admit(at(0.0), [HONEST, LIAR], &Options::default());

@@ -305,7 +305,7 @@ def start_by_edge(c):
 
 
 def start_by_fast(c):
-    """P35 leaves out `start_by`, so a duel, which can't start without the fast clock, is owed no result."""
+    """A duel can't start without the fast clock, and so is owed no result."""
     c.set(start_within=30, seconds=10, owed="P35" if c.spare else None)
     c.wrong_clock(c.pick(c.rng.randint(1, max(1, c.spare))), 120)
 
@@ -314,11 +314,6 @@ def start_by_restart(c):
     c.start_within, c.seconds = 3, 18
     c.crash(c.u(2, 5), c.u(0.2, 5), c.pick(max(1, c.spare)), "empty")
     c.restarts(max(1, c.spare))
-
-
-def without_lives(kind):
-    """The same on a roster that names no first lives, where only the disks and a deadline stop a second start."""
-    return lambda c: kind(c.set(names_lives=False))
 
 
 KINDS = {
@@ -376,8 +371,6 @@ KINDS = {
     "start-by-fast": start_by_fast,
     "start-by-restart": start_by_restart,
 }
-for kind in "at-launch at-start-many lose-disks lose-disks-deadline start-by-restart".split():
-    KINDS[f"no-lives-{kind}"] = without_lives(KINDS[kind])
 
 NO_DUEL = (
     *(
@@ -391,7 +384,7 @@ NO_DUEL = (
         "straggler",
         "absent",
     ),
-    *("stop-quorum-31-40", "stop-quorum-57-66", "start-by-restart", "no-lives-start-by-restart"),
+    *("stop-quorum-31-40", "stop-quorum-57-66", "start-by-restart"),
 )
 NAMES = [f"p{n}-{kind}" for kind in KINDS for n in (2, 3, 4, 5, 8) if n > 2 or kind not in NO_DUEL]
 NAMES.append("p7-old-resignations")

@@ -13,11 +13,8 @@ from ..record import S, only
 
 def check_all_disks(r):
     r.hold("P10 started twice", len(r.starts) <= 1, f"{len(r.starts)} starts")
-    if "first_lives" in r.roster:
-        r.hold("P33 started twice", len(r.starts) <= 1)
-    disks = {note["disk"] for note in r.of("start")}
-    has_notes = disks & {"keep", "torn"} and not disks & {"old", "empty"}
-    if has_notes or r.case.start_within and not r.case.shimmed:
+    r.hold("P33 started twice", len(r.starts) <= 1)
+    if r.case.start_within and not r.case.shimmed:
         r.hold("P34 started twice", len(r.starts) <= 1)
     if r.case.owed and r.stayers:
         why = sorted({e["why"] for e in r.lines("blocked")})[:2]

@@ -1,12 +1,10 @@
 use super::*;
 use crate::protocol::signing::SigningContext;
 
+/// As an earlier version's file may be.
 fn plain() -> Roster {
-    Roster::that_can_run_twice(
-        "race",
-        &[1, 2].map(|seed| SecretKey::from_seed([seed; 32]).public()),
-    )
-    .unwrap()
+    let keys = [1, 2].map(|seed| SecretKey::from_seed([seed; 32]).public());
+    Roster::of_keys("race".into(), &keys).unwrap()
 }
 
 fn with_lives(second: u8) -> Roster {
@@ -50,11 +48,11 @@ fn the_build_and_the_protocol_come_back_from_json_and_are_not_part_of_the_race()
 }
 
 #[test]
-fn a_file_says_whether_its_first_lives_were_left_out_on_purpose() {
-    let read = |json: &str| serde_json::from_str::<Roster>(json).unwrap();
-    let [asked, safe] = [plain(), with_lives(2)].map(|it| serde_json::to_string(&it).unwrap());
-    let unasked = asked.replace(r#","can_run_twice":true"#, "");
-    let kinds = [safe, asked, unasked].map(|it| read(&it));
+fn a_file_with_no_first_lives_is_read_and_lets_no_life_start() {
+    let [bare, named] = [plain(), with_lives(2)].map(|it| serde_json::to_string(&it).unwrap());
+    let asked = bare.replace('}', r#","can_run_twice":true}"#);
+    let kinds = [named, asked, bare].map(|it| serde_json::from_str::<Roster>(&it).unwrap());
     assert_eq!(kinds.each_ref().map(Roster::starts_once), [true, false, false]);
-    assert_eq!(kinds.each_ref().map(Roster::is_unsafe_unasked), [false, false, true]);
+    let may_start = |it: &Roster| it.may_start(Seat::new(0).unwrap(), Bytes([1; 8]));
+    assert_eq!(kinds.each_ref().map(may_start), [true, false, false]);
 }

@@ -3,13 +3,13 @@
 use crate::fixture::*;
 
 #[test]
-fn the_start_takes_six_of_eight_and_comes_first_and_only_once() {
+fn the_start_takes_five_of_eight_and_comes_first_and_only_once() {
     let start = start("01234567", Hash::default());
     let is_next = |field: &Field, signers, ruling: &Ruling| {
         field.log.is_next(&field.entry(signers, ruling.clone()), &field.context)
     };
-    assert!(is_next(&Field::lobby(), "012345", &start));
-    assert!(!is_next(&Field::lobby(), "01234", &start));
+    assert!(is_next(&Field::lobby(), "01234", &start));
+    assert!(!is_next(&Field::lobby(), "0123", &start));
     assert!(!is_next(&Field::lobby(), "012345", &idle()));
     assert!(!is_next(&Field::after(&[]), "012345", &start));
 }
@@ -46,14 +46,6 @@ fn a_no_show_is_a_suspended_member_with_no_life() {
     assert!(!lineup.admits(seat(1), life(seat(2))) && !lineup.admits(seat(7), life(seat(7))));
     let no_show = Decision::new(seat(7), Change::Suspend, Frame(0), Why::NoShow);
     assert_eq!(field.log.decisions(0), [no_show]);
-}
-
-#[test]
-fn the_start_takes_five_of_eight_if_the_roster_names_first_lives() {
-    let field = Field::of(roster("field").with_first_lives(&PerSeat::from_fn(life).0).unwrap());
-    let is_next =
-        |by| field.log.is_next(&field.entry(by, start(by, Hash::default())), &field.context);
-    assert_eq!(["0123", "01234"].map(is_next), [false, true]);
 }
 
 #[test]

@@ -5,7 +5,6 @@ use crate::fixture::seat;
 fn quorums_are_those_of_the_protocol() {
     assert_eq!([8, 7, 6, 5, 4, 3, 2, 1].map(quorum), [5, 5, 4, 4, 3, 2, 2, 1]);
     assert_eq!([8, 7, 6, 5, 4, 3, 2, 1].map(minority), [3, 3, 2, 2, 1, 1, 0, 0]);
-    assert_eq!([8, 7, 6, 5, 4, 3, 2].map(start_quorum), [6, 5, 5, 4, 4, 3, 2]);
 }
 
 #[test]

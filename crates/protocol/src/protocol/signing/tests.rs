@@ -8,7 +8,7 @@ const GIVE_UP: Vote = Vote { height: 1, round: 7, ballot: Ballot::GiveUp };
 #[test]
 fn a_roster_takes_two_to_eight_different_usable_keys() {
     let keys: Vec<_> = (0..9).map(|seed| SecretKey::from_seed([seed; 32]).public()).collect();
-    let problem = |keys: &[_]| Roster::that_can_run_twice("race", keys).err();
+    let problem = |keys: &[_]| Roster::new("race", keys, &vec![Life::default(); keys.len()]).err();
     assert_eq!([problem(&keys[..2]), problem(&keys[..8])], [None, None]);
     assert_eq!(problem(&keys[..1]), Some(RosterError::Size(1)));
     assert_eq!(problem(&keys), Some(RosterError::Size(9)));
@@ -22,9 +22,7 @@ fn a_roster_takes_two_to_eight_different_usable_keys() {
 
 #[test]
 fn a_roster_knows_only_its_own_seats() {
-    let roster =
-        Roster::that_can_run_twice("pair", &[key(seat(0)).public(), key(seat(1)).public()])
-            .unwrap();
+    let roster = roster_of("pair", 2);
     let roster: Roster = serde_json::from_str(&serde_json::to_string(&roster).unwrap()).unwrap();
     assert_eq!((roster.race(), roster.seats()), ("pair", seats("01")));
     assert_eq!(roster.seat_of(&key(seat(1)).public()), Some(seat(1)));

@@ -46,11 +46,7 @@ fn the_stalls_of_the_screen_are_blamed_on_the_seat_that_it_waits_for() {
 #[test]
 fn a_stall_for_a_verdict_is_blamed_on_the_late_seat_and_never_on_a_juror() {
     let blamed = |(members, lacking)| {
-        let keys = PerSeat::from_fn(|seat| key(seat).public());
-        let mut rig = Rig::of(
-            Roster::that_can_run_twice("field", &keys.0[..members]).unwrap(),
-            life(seat(0)),
-        );
+        let mut rig = Rig::of(roster_of("field", members), life(seat(0)));
         rig.rule(start(&"01234567"[..members], rig.node.identity.setup()));
         let lacked = seat(members - 1).into();
         rig.hold("01234567", 100).hold(lacking, 102).say(lacking, 103, Mark { lacked, ..prompt() });

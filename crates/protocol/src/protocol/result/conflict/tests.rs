@@ -107,11 +107,16 @@ fn a_restart_that_both_logs_have_excuses_nothing() {
     assert_eq!(named(&a, &b), Some([Seats::NONE, seats("34")]));
 }
 
+/// As earlier versions raced.
+fn bare_roster() -> Roster {
+    let mut bare = serde_json::json!(roster("field"));
+    bare["first_lives"].take();
+    serde_json::from_value(bare).unwrap()
+}
+
 #[test]
 fn two_starts_name_a_voter_only_if_the_roster_has_its_first_life() {
-    let first_lives = PerSeat::from_fn(life).0;
-    let named_roster = roster("field").with_first_lives(&first_lives).unwrap();
-    for (roster, voted_twice) in [(roster("field"), ""), (named_roster, "2345")] {
+    for (roster, voted_twice) in [(bare_roster(), ""), (roster("field"), "2345")] {
         let race = |present, voters| {
             let side =
                 Side(Field::of(roster.clone())).rule(start(present, Hash::default()), 0, voters);
@@ -127,7 +132,10 @@ fn two_starts_name_a_voter_only_if_the_roster_has_its_first_life() {
 fn a_race_that_honest_seats_ran_twice_names_nobody() {
     let again = PerSeat::from_fn(|seat| Some(Bytes([100 + u8::from(seat); _])));
     let again = Ruling::Start { lives: again, setup: Hash::default() };
-    let a = Side::started().rule(won_by(0), 0, "01234").endorsed("01234");
-    let b = Side(Field::lobby()).rule(again, 0, "01234567").rule(won_by(7), 0, "01234");
-    assert_eq!(named(&a, &b.endorsed("01234")), Some([Seats::NONE; 2]));
+    let race = |start, winner| {
+        let side = Side(Field::of(bare_roster())).rule(start, 0, "01234567");
+        side.rule(won_by(winner), 0, "01234").endorsed("01234")
+    };
+    let (a, b) = (race(start("01234567", Hash::default()), 0), race(again, 7));
+    assert_eq!(named_in(&bare_roster(), &a, &b), Some([Seats::NONE; 2]));
 }
