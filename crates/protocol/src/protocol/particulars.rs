@@ -20,11 +20,11 @@ pub struct Particulars {
     pub no_shows: Seats,
     /// The seats that were removed after they had crossed the line. Version 3 recorded none.
     pub finishers: Seats,
-    /// For each seat, those of the finishers that had crossed it first.
+    /// For each seat, those that the finishers' places put ahead of it. Before version 5 those were all finishers.
     pub beaten_by: Vec<Seats>,
     /// If the log ends in a finish, the seats that have drawn with the one before them in its ranking.
     pub tied: Seats,
-    /// If so, and the game has teams, that of each seat.
+    /// The team of each seat, if the game has teams. Before version 5 only a finish had them.
     pub teams: Vec<u8>,
     /// For each racer of a record, the last frame for which it is shown to have signed an input, and in which term.
     pub last_inputs: Vec<(Seat, Frame, u8)>,
@@ -37,20 +37,19 @@ impl Particulars {
             let never_came = (seats - lineup.members()).filter(|it| lineup.latest(it).is_none());
             it.no_shows = it.no_shows | never_came;
             match ruling {
-                Ruling::Start { setup, .. } => {
+                Ruling::Start { setup, teams, .. } => {
+                    it.teams.clone_from(teams);
                     it.interval =
                         u16::from_le_bytes([setup.0[2], setup.0[3]]).clamp(120, 600).into();
                 }
                 Ruling::Admit(request) => it.admissions.push((request.seat, request.body.term)),
-                Ruling::End(Outcome::Finished { .. }, tally) => {
-                    (it.tied, it.teams) = (tally.details.tied, tally.details.teams.clone());
-                }
+                Ruling::End(Outcome::Finished { .. }, tally) => it.tied = tally.tied,
                 _ => {}
             }
             lineup.apply(ruling);
         }
         Particulars {
-            finishers: seats.filter(|seat| lineup.finisher(seat).is_some()),
+            finishers: lineup.finishers(),
             beaten_by: seats.iter().map(|seat| lineup.beaten_by(seat)).collect(),
             last_inputs: claims.iter().map(|it| (it.seat(), it.last(), it.term())).collect(),
             ..it
