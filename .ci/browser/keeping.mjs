@@ -5,7 +5,7 @@ import fs from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Record } from "./record.mjs";
-import { PHONE, SMALL, Tab, chromium, native, out, serve, until } from "./world.mjs";
+import { PHONE, SMALL, Tab, chromium, firefox, native, out, serve, until } from "./world.mjs";
 
 /** Opens a saved replay from the disk. */
 async function view(tab, page, file) {
@@ -17,10 +17,10 @@ async function view(tab, page, file) {
   await tab.reaches("replay");
 }
 
-/** Three tabs and no other program but the server. One reloads, and gets what it missed from the others. */
+/** Three tabs and no other program but the server. The one in Firefox is away for a while, and gets what it missed from the others. */
 export async function tabsAlone() {
   const [record, page] = [new Record(20, 3), await serve()];
-  const tabs = await Promise.all(["Ann", "Bob", "Cy"].map(async (name) => Tab.open(name, await chromium(), SMALL)));
+  const tabs = await Promise.all(["Ann", "Bob", "Cy"].map(async (name) => Tab.open(name, await (name === "Cy" ? firefox() : chromium()), SMALL)));
   const [ann, bob, cy] = tabs;
   await ann.enter(`${page}/#players=3&seconds=20&trace&bot`);
   const link = await ann.link();

@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const STAY: Duration = Duration::from_secs(60);
 
 const FETCHING: &str = "Fetching the part of the replay that this tab missed from the others…";
-const GAP: &str = "There is no replay here: this tab missed part of the race, and no rival's tab had that part. \
+const GAP: &str = "There is no replay here: this tab missed part of the race, and could not get it from a rival's tab. \
     Anyone who was there throughout has the whole of it.";
 
 #[derive(Serialize, Deserialize)]
