@@ -37,6 +37,7 @@ For one datagram, in a loop. Instructions are callgrind's. Times are the best of
 | 534 | 4,972 → 7,444 | 941 → 1,512 | 4,863 → 7,644 | 944 → 1,497 |
 
 At 420 datagrams a second each way that adds 0.02 to 0.03% of a core, to a player's 1.8%. Junk costs as much to refuse as a true datagram does to open, since the tag is over the clear text.
+A whole simulated `metro` race takes 4.2% more instructions (12.21 → 12.73 billion), and prints the same figures. The audit's proxy took 3.2 s of CPU for a race, where it took 2.7.
 
 ## What else had to change
 

@@ -115,7 +115,7 @@ The introducer, or a league's call, names two TURN servers in different places. 
 
 Use coturn's `use-auth-secret`. The user name is the time of expiry and the player's key, and the password an HMAC of that under a secret that only the relays and the issuer have. A league puts one in each call, good for
 the lobby, the race's limit and ten minutes more, so that a restart needs no league. An introducer gives one out with its list of servers, good for an hour, and sends the next at half time. Anyone can enter a room, so the relay
-also needs `user-quota`, `max-bps` at twice a stick's upload, and `denied-peer-ip` for private networks. A refusal goes to the player under `FOR_THE_PLAYER`, as do a pair with no path and a server that a seat can't use.
+also needs `user-quota`, `max-bps` at twice a stick's upload, and `denied-peer-ip` for private networks. A refusal goes to the player under `FOR_THE_PLAYER`, as a pair with no path does today.
 
 ### Hiding an address
 

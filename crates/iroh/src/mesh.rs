@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use iroh::endpoint::Connection;
 use iroh::{Endpoint, EndpointAddr, EndpointId};
-use skidline_net::{Arrival, FOR_THE_PLAYER, Transport, now};
+use skidline_net::{Arrival, FOR_THE_PLAYER, PATH_PATIENCE, Transport, now};
 use skidline_sync::{Roster, Seat, Wake};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
@@ -21,8 +21,6 @@ use crate::{Links, Node};
 const REDIAL: Duration = Duration::from_millis(200);
 /// A fresh dial is quicker than QUIC's ever longer waits for an answer.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a seat may go unreached from the start, before the player is told: two dials and a bit.
-const NO_PATH: Duration = Duration::from_secs(7);
 
 /// A [`Transport`] over iroh. Only the keys in the roster can connect to it.
 pub struct Mesh {
@@ -85,7 +83,7 @@ async fn answer(links: Arc<Links>, roster: Roster, racers: Arc<Mutex<mpsc::Recei
 
 /// The race itself tells of a seat that was reached and is then lost.
 async fn tell_of_no_path(links: Arc<Links>, seat: Seat, has_relay: bool) {
-    sleep(NO_PATH).await;
+    sleep(PATH_PATIENCE).await;
     if !links.has_reached(seat) {
         let why = match has_relay {
             true => {

@@ -35,6 +35,6 @@ pub use peer::{Endpoint, Peer};
 pub use player::{Player, Threads};
 pub use roster_file::RosterFile;
 pub use spool::Spool;
-pub use transport::{Arrival, FOR_THE_PLAYER, Transport};
+pub use transport::{Arrival, FOR_THE_PLAYER, PATH_PATIENCE, Transport};
 pub use udp::{Route, Udp};
 pub use unsaved::{DataFile, Unsaved};

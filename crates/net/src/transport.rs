@@ -2,12 +2,15 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use skidline_sync::{Seat, Time, Wake};
 
 /// The `tracing` target of warnings that name a cause which the race can't see, such as a relay that throttles.
 /// They are rare and in plain words, so a game may show them as they are.
 pub const FOR_THE_PLAYER: &str = "skidline::player";
+/// How long a transport that dials tries to reach a seat at all, before it [warns](FOR_THE_PLAYER) that there is no path.
+pub const PATH_PATIENCE: Duration = Duration::from_secs(7);
 
 /// A datagram as it came in. Nothing about it is trusted yet.
 #[derive(Clone, Copy, Debug)]
