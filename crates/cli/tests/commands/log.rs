@@ -2,7 +2,8 @@
 
 use std::fs::File;
 
-use crate::{Bench, Running};
+use crate::by_hand::{enrol, host, make_up_roster};
+use crate::{Bench, Running, wait_until};
 
 /// What a simulated race with this fault logs.
 fn log(level: &str, players: usize, fault: &str) -> String {
@@ -44,12 +45,13 @@ fn both_sides_of_a_duel_say_why_a_restart_ended_it() {
 
 #[test]
 fn a_peer_says_unasked_which_seat_is_on_the_other_version_of_ip() {
-    let (bench, host) = (Bench::new(), crate::by_hand::host());
-    let [a, b, c] = [0, 1, 2].map(|it| bench.ok(&format!("keygen {it}.key")).trim().to_owned());
-    bench.ok(&format!("roster --can-run-twice {a}@{host}:7391 {b}@{host}:7392 {c}@[::1]:7393"));
+    let bench = enrol(&[7391, 7392, 7393]);
+    make_up_roster(&bench);
+    let roster = bench.read("roster.json").replace(&format!("{}:7393", host()), "[::1]:7393");
+    bench.write("roster.json", &roster);
     let mut peer = bench.command("peer --roster roster.json --key 0.key --data 0");
     let _peer = Running::spawn(peer.stderr(File::create(bench.path("log")).unwrap()));
     let why = "warning: seat 2 is at the IPv6 address [::1]:7393, which this IPv4 socket at";
-    crate::wait_until("it says why", || bench.read("log").contains(why));
+    wait_until("it says why", || bench.read("log").contains(why));
     assert!(!bench.read("log").contains("seat 1"), "{}", bench.read("log"));
 }
