@@ -33,6 +33,11 @@ pub fn abandonment_file(seat: Seat) -> String {
     format!("seat-{seat}.abandonment.json")
 }
 
+/// The name of a seat's late proof in a race's folder.
+pub fn proof_file(seat: Seat) -> String {
+    format!("seat-{seat}.proof.json")
+}
+
 /// The name of a seat's replay in a race's folder.
 pub fn replay_file(seat: Seat) -> String {
     format!("seat-{seat}.replay")
@@ -64,6 +69,8 @@ pub struct Record {
     pub results: PerSeat<Option<String>>,
     /// The text of each record of abandonment. `None` if whoever made the folder may not have collected them.
     pub abandonments: Option<PerSeat<Option<String>>>,
+    /// The text of each proof that came after the finish.
+    pub proofs: PerSeat<Option<String>>,
     /// Each seat's replay file, if they were kept. It is empty for a seat that left none.
     pub replays: Option<PerSeat<Vec<u8>>>,
 }
@@ -109,8 +116,20 @@ impl BadFile {
 impl Record {
     /// A race in which nothing has happened yet.
     pub fn new(roster: Roster, scenario: Option<String>) -> Record {
-        let (played, faults, outages, traces, results, abandonments, replays) = Default::default();
-        Record { roster, scenario, played, faults, outages, traces, results, abandonments, replays }
+        let (played, faults, outages, traces, results, abandonments, proofs, replays) =
+            Default::default();
+        Record {
+            roster,
+            scenario,
+            played,
+            faults,
+            outages,
+            traces,
+            results,
+            abandonments,
+            proofs,
+            replays,
+        }
     }
 
     /// Reads one race's folder. Only the roster must be there.
@@ -133,6 +152,7 @@ impl Record {
             record.traces[seat] = trace.unwrap_or_default();
             record.results[seat] =
                 read_file(&folder.join(result_file(seat)), |it| readable(it, unread_result))?;
+            record.proofs[seat] = read_file(&folder.join(proof_file(seat)), String::from_utf8)?;
             let replay = read_file(&folder.join(replay_file(seat)), Ok::<_, Infallible>)?;
             replays[seat] = replay.unwrap_or_default();
         }
@@ -162,6 +182,7 @@ impl Record {
             put(&result_file(seat), self.results[seat].as_deref().map(str::as_bytes))?;
             let abandonment = self.abandonments.as_ref().and_then(|all| all[seat].as_deref());
             put(&abandonment_file(seat), abandonment.map(str::as_bytes))?;
+            put(&proof_file(seat), self.proofs[seat].as_deref().map(str::as_bytes))?;
             let replay = self.replays.as_ref().map(|replays| &replays[seat][..]);
             put(&replay_file(seat), replay.filter(|bytes| !bytes.is_empty()))?;
         }

@@ -38,6 +38,8 @@ pub enum Entry {
     Settle { frame: Frame, inputs: Inputs, hash: Hash },
     /// The seat holds a majority's signatures on a state.
     Checkpoint(Certified),
+    /// The seat has voted on the checkpoint at `frame`, and said whether its standings are fair.
+    Vote { frame: Frame, fair: bool },
     /// A final change to who is racing.
     Ruling(Ruling),
     /// Final: so many inputs of a racing seat, from `frame` on, came late and don't count.

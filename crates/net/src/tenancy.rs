@@ -13,10 +13,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use skidline_sync::{Abandonment, Divergence, RaceResult, Replay, Roster};
+use skidline_sync::{Abandonment, Divergence, LateProof, RaceResult, Replay, Roster};
 
 use crate::DataFolder;
-use crate::data_folder::{ABANDONMENT, DIVERGED, Owner, REPLAY, RESULT, read_plain_file};
+use crate::data_folder::{ABANDONMENT, DIVERGED, Owner, PROOF, REPLAY, RESULT, read_plain_file};
 use crate::durable::{
     own_partial, sync_folder, sync_found, sync_name, write_durably, write_synced,
 };
@@ -92,6 +92,18 @@ impl Tenancy {
                 None => Found::MoveAside,
                 found if found >= progress(record) => Found::Keep,
                 Some(_) => Found::Replace,
+            }
+        })
+    }
+
+    /// Stores `proof`, unless the one that is there convicts the same seats. One that convicts others is kept too.
+    pub fn save_proof(&self, proof: &LateProof) -> io::Result<()> {
+        let cheaters = |it: &LateProof| it.verify(&self.roster).ok();
+        self.store(DataFolder::proof_path, proof.to_json().as_bytes(), |found| {
+            match (LateProof::from_json(found).ok().as_ref().and_then(cheaters), cheaters(proof)) {
+                (Some(found), Some(new)) if (new - found).is_empty() => Found::Keep,
+                (Some(found), Some(new)) if (found - new).is_empty() => Found::Replace,
+                _ => Found::MoveAside,
             }
         })
     }
@@ -226,14 +238,14 @@ fn files(folder: &DataFolder, has_name: fn(&str) -> bool) -> io::Result<Vec<Path
 
 fn is_of_a_race(name: &str) -> bool {
     // A league's receipt goes with the paper that it is for.
-    [RESULT, ABANDONMENT, REPLAY].contains(&name)
+    [RESULT, ABANDONMENT, PROOF, REPLAY].contains(&name)
         || name.ends_with(".receipt.json")
         || name.starts_with(DIVERGED) && !is_partial(name)
 }
 
 fn is_partial(name: &str) -> bool {
     name.ends_with(".partial")
-        && [RESULT, ABANDONMENT, DIVERGED].iter().any(|it| name.starts_with(it))
+        && [RESULT, ABANDONMENT, PROOF, DIVERGED].iter().any(|it| name.starts_with(it))
 }
 
 fn claim(folder: DataFolder, owner: &Owner) -> io::Result<DataFolder> {

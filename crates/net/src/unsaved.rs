@@ -17,6 +17,8 @@ pub enum DataFile {
     Divergence,
     /// The record of [abandonment](crate::Player::abandonment). The player has it all the same.
     Abandonment,
+    /// The [proof](skidline_sync::LateProof) of cheating that came after the finish.
+    Proof,
 }
 
 /// Something that the disk has not taken. Show it to the player. The race goes on regardless.
@@ -38,6 +40,7 @@ impl fmt::Display for DataFile {
             DataFile::Result => "the result",
             DataFile::Divergence => "the diverged state",
             DataFile::Abandonment => "the record of abandonment",
+            DataFile::Proof => "the proof of cheating",
         })
     }
 }

@@ -8,8 +8,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use skidline_net::{FileError, RosterFile};
 use skidline_sync::{
-    Abandoned, Abandonment, Outcome, PROTOCOL_VERSION, RaceResult, Roster, Seat, Standings,
-    Statement,
+    Abandoned, Abandonment, LateProof, Outcome, PROTOCOL_VERSION, RaceResult, Roster, Seat,
+    Standings, Statement,
 };
 use skidline_terminal::{say, warn};
 
@@ -25,12 +25,23 @@ pub struct VerifyArgs {
     /// The file is a record of abandonment. Without this, such a record is refused: it is no result.
     #[arg(long, conflicts_with = "other")]
     abandonment: bool,
+    /// The file is a proof of cheating that came after the finish, such as proof.json in a data folder.
+    #[arg(long, conflicts_with_all = ["other", "abandonment"])]
+    proof: bool,
 }
 
 pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     let roster = RosterFile::read(&args.roster)?.roster;
     if args.abandonment {
         return verify_abandonment(&read_abandonment(&args.result)?, &roster);
+    }
+    if args.proof {
+        return verify_proof(&read_proof(&args.result)?, &roster);
+    }
+    if read_proof(&args.result).is_ok() {
+        let path = args.result.display();
+        warn!("invalid: {path} is a proof of cheating, not a result. Check it with --proof");
+        return Ok(ExitCode::FAILURE);
     }
     let is_record = |path: &&PathBuf| read_result(path).is_err() && read_abandonment(path).is_ok();
     if let Some(path) = [&args.result].into_iter().chain(&args.other).find(is_record) {
@@ -134,6 +145,25 @@ fn verify_abandonment(record: &Abandonment, roster: &Roster) -> Result<ExitCode>
     Ok(ExitCode::SUCCESS)
 }
 
+fn verify_proof(proof: &LateProof, roster: &Roster) -> Result<ExitCode> {
+    let cheaters = match proof.verify(roster) {
+        Ok(cheaters) => cheaters,
+        Err(problem) => {
+            warn!("invalid: {problem}");
+            return Ok(ExitCode::FAILURE);
+        }
+    };
+    for (seat, key) in cheaters.iter().filter_map(|seat| Some((seat, roster.key(seat)?))) {
+        say!("proved: seat {seat}, key {key}, equivocated. That changes no result");
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn read_proof(path: &Path) -> Result<LateProof> {
+    let json = std::fs::read_to_string(path).map_err(FileError::about("proof", path))?;
+    Ok(LateProof::from_json(&json).map_err(FileError::about("proof", path))?)
+}
+
 fn read_abandonment(path: &Path) -> Result<Abandonment> {
     let json = std::fs::read_to_string(path).map_err(FileError::about("record", path))?;
     Ok(Abandonment::from_json(&json).map_err(FileError::about("record", path))?)
@@ -211,7 +241,7 @@ fn standings(standings: Option<&Standings>) -> String {
         Some(Standings { frame, ranking, .. }) if !ranking.is_empty() => {
             format!("{}, as certified at frame {frame}", list(ranking.iter().copied()))
         }
-        _ => "none were certified".into(),
+        _ => "none were certified as fair".into(),
     }
 }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::net::UdpSocket;
 
 use anyhow::Result;
-use skidline_lab::record::{abandonment_file, replay_file, result_file, trace_file};
+use skidline_lab::record::{abandonment_file, proof_file, replay_file, result_file, trace_file};
 use skidline_lab::scenario::Fault;
 use skidline_net::{DataFolder, Transport, Udp};
 
@@ -168,6 +168,9 @@ impl Station {
         let (result, replay) = (data.result_path(), data.replay_path());
         if result.exists() {
             fs::copy(&result, folder.join(result_file(who.seat)))?;
+        }
+        if data.proof_path().exists() {
+            fs::copy(data.proof_path(), folder.join(proof_file(who.seat)))?;
         }
         if data.abandonment_path().exists() {
             fs::copy(data.abandonment_path(), folder.join(abandonment_file(who.seat)))?;

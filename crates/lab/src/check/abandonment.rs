@@ -1,9 +1,9 @@
 //! A race that breaks off: the player is told soon, and is left with a true record of it.
 
-use skidline_sync::{Abandoned, Change, Seat, Seats};
+use skidline_sync::{Abandoned, Certified, Change, Frame, Seat, Seats};
 
 use super::{Found, ending};
-use crate::evidence::{Evidence, Life, SECOND, Us, us};
+use crate::evidence::{Evidence, Life, SECOND, Us, quorum, us};
 use crate::scenario::FaultKind;
 use crate::trace::Entry;
 use crate::trace::Outcome::{Left, NoQuorum};
@@ -12,6 +12,8 @@ use crate::trace::Outcome::{Left, NoQuorum};
 const TOLD_WITHIN: Us = 15 * SECOND;
 
 pub fn check(race: &Evidence, found: &mut Found) {
+    let honest = race.all_lives().filter(|it| !race.liars.contains(it.seat));
+    honest.for_each(|life| votes_truly(race, life, found));
     let Some(records) = &race.abandonments else { return };
     for seat in race.seats - race.liars {
         let lives = &race.lives[seat];
@@ -71,6 +73,32 @@ fn is_told_in_time(race: &Evidence, life: &Life, found: &mut Found) {
     }
 }
 
+/// Liars can complete a certificate in private, so each vote must be right by itself.
+fn votes_truly(race: &Evidence, life: &Life, found: &mut Found) {
+    for line in life.lines {
+        let Entry::Vote { frame, fair } = line.entry else { continue };
+        if fair && let Some(seat) = ending::left_standing(race, frame) {
+            let what = format_args!(
+                "called standings fair in which seat {seat}, which gave up, stands still"
+            );
+            found.add(life.seat, frame, what);
+        } else if !fair && !ending::may_miss_one(race, life, frame, race.clocks.at(life, line.t)) {
+            found.add(life.seat, frame, "called standings unfair, though nobody can have given up");
+        }
+    }
+}
+
+/// Whether no signer called it unfair, or so few that the rest are a quorum.
+fn was_called_fair(race: &Evidence, Certified { frame, signers, .. }: Certified) -> bool {
+    let unfair = signers.filter(|seat| has_called_unfair(race, seat, frame));
+    unfair.is_empty() || (signers - unfair).len() >= quorum(race.seats)
+}
+
+fn has_called_unfair(race: &Evidence, seat: Seat, frame: Frame) -> bool {
+    let vote = Entry::Vote { frame, fair: false };
+    race.lives[seat].iter().flat_map(Life::entries).any(|it| *it == vote)
+}
+
 fn is_true(race: &Evidence, seat: Seat, record: &Abandoned, found: &mut Found) {
     let certified = |life: &Life| {
         Vec::from_iter(life.entries().filter_map(|entry| match entry {
@@ -83,9 +111,12 @@ fn is_true(race: &Evidence, seat: Seat, record: &Abandoned, found: &mut Found) {
     let frame = stood.map(|(frame, _)| frame);
     let newest = lives.last().filter(|life| life.end.is_some_and(|it| it.1.outcome == NoQuorum));
     // Standings in which the kart of one that gave up stands still would rank it last.
-    let is_fair = |&frame: &_| !ending::misses_one_since_a_standstill(race, frame);
-    let seen = newest.into_iter().flat_map(certified).map(|(frame, _)| frame);
-    let newest = seen.filter(is_fair).max();
+    let fair = |entry: &Entry| match *entry {
+        Entry::Checkpoint(it) if was_called_fair(race, it) => Some(it.frame),
+        _ => None,
+    };
+    let seen = newest.into_iter().flat_map(Life::entries).filter_map(fair);
+    let newest = seen.filter(|&frame| !ending::misses_one_since_a_standstill(race, frame)).max();
     let removed: Seats = record.removed.iter().copied().collect();
     let what = if record.account.seat != seat {
         "is another seat's"

@@ -58,13 +58,14 @@ fn start_after_tear(row: &[u8]) -> Option<Line> {
 
 /// `None` for an event that this version doesn't know.
 fn parse_line(row: &[u8]) -> Result<Option<Line>, String> {
-    const KNOWN: [&str; 12] = [
+    const KNOWN: [&str; 13] = [
         "start",
         "input",
         "show",
         "wait",
         "settle",
         "checkpoint",
+        "vote",
         "ruling",
         "drop",
         "load",
@@ -104,6 +105,7 @@ struct Fields<'a> {
     hash: Option<Hash>,
     signers: Option<Vec<Seat>>,
     seats: Option<Vec<Seat>>,
+    fair: Option<bool>,
     kind: Option<Change>,
     seat: Option<Seat>,
     why: Option<String>,
@@ -140,6 +142,7 @@ impl Fields<'_> {
                 hash: needed(self.hash, "hash")?,
             },
             "checkpoint" => Entry::Checkpoint(self.certified()?),
+            "vote" => Entry::Vote { frame: frame()?, fair: needed(self.fair, "fair")? },
             "ruling" => Entry::Ruling(Ruling {
                 kind: needed(self.kind, "kind")?,
                 seat: needed(self.seat, "seat")?,

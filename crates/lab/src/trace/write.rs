@@ -94,6 +94,7 @@ impl Line {
                 json.ev("settle").frame(*frame).inputs(inputs).hash(hash)
             }
             Entry::Checkpoint(certified) => json.ev("checkpoint").certified(certified),
+            Entry::Vote { frame, fair } => json.ev("vote").frame(*frame).field("fair", fair),
             Entry::Ruling(ruling) => json
                 .ev("ruling")
                 .field("kind", &ruling.kind)

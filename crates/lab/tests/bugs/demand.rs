@@ -7,7 +7,9 @@ use skidline_kart::Skidline;
 use skidline_lab::figures::Figure;
 use skidline_lab::game::Playable;
 use skidline_lab::trace::{self, Entry};
-use skidline_sync::{Abandonment, Frame, Outcome, RaceResult, Replay, Replayed, Seat, Seats, Why};
+use skidline_sync::{
+    Abandonment, Frame, LateProof, Outcome, RaceResult, Replay, Replayed, Seat, Seats, Why,
+};
 
 use crate::race::Race;
 
@@ -35,6 +37,8 @@ pub enum Demand {
     Void,
     /// The same, if this liar has sent out its second input.
     VoidIfForked(usize),
+    /// The race is void, or an honest seat has saved a proof against this liar.
+    Convicts(usize),
     /// No honest seat takes back a settled frame, or settles it otherwise than another.
     SettledIsFinal,
     /// The same, or else the race is void.
@@ -121,6 +125,12 @@ impl Demand {
             Demand::VoidIfForked(it) => {
                 let has_forked = race.entries(seat(it)).any(|it| matches!(it, Entry::Lie { .. }));
                 (has_forked && !is_void).then(|| "not void".into())
+            }
+            Demand::Convicts(it) => {
+                let mut files = honest.iter().flat_map(|seat| &race.finished.record.proofs[seat]);
+                let cheaters = |file| LateProof::from_json(file).unwrap().verify(&race.plan.roster);
+                let is_proved = files.any(|file| cheaters(file) == Ok(seat(it).into()));
+                (!is_void && !is_proved).then(|| "nobody has a proof".into())
             }
             Demand::SettledIsFinal => settled_otherwise(race),
             Demand::FinalOrVoid => settled_otherwise(race).filter(|_| !is_void),

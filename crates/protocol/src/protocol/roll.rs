@@ -48,7 +48,11 @@ impl Rules {
 
     /// Whether a seat that has been unheard for this many frames is too late to return.
     pub fn outlasts_window(self, frames: i32) -> bool {
-        frames > self.window + TRANSIT
+        frames > self.longest_absence()
+    }
+
+    fn longest_absence(self) -> i32 {
+        self.window + TRANSIT
     }
 
     /// Whether `frame` has a checkpoint in any race that gets that far. The last frame has one too.

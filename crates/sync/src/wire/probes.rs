@@ -1,5 +1,6 @@
 //! A read-only look at what a node makes of its rivals, for tools that attack or measure it.
 
+use crate::protocol::checkpoint::CheckpointVote;
 use crate::protocol::message::Message;
 use crate::protocol::packet::Report;
 use crate::{Node, Seat};
@@ -8,6 +9,11 @@ impl Node {
     /// Whether it has checked `message`, has taken it in, and is passing it on.
     pub fn holds(&self, message: &Message) -> bool {
         self.facts().network.gossip().has(&message.id())
+    }
+
+    /// The last few votes of its seat on checkpoints, in the order in which it came to hold them.
+    pub fn own_votes(&self) -> impl Iterator<Item = &CheckpointVote> {
+        self.facts().checkpoints.votes_of(self.seat())
     }
 
     /// The report of `seat` that it goes by.

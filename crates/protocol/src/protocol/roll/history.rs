@@ -6,12 +6,16 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use super::verdict::{Evidence, Public, Waiting, count, is_undecided};
-use super::{Amendment, MOST_DROPS, Roll, Rules};
+use super::{Amendment, Roll, Rules};
 use crate::protocol::FrameInputs;
 use crate::protocol::mark::Deadlines;
 use crate::protocol::ruling::Decision;
 use crate::protocol::signing::encode;
-use crate::{Frame, PerSeat, Seats};
+use crate::{Frame, PerSeat, Seat, Seats};
+
+/// More frames than an honest seat signs beyond those that it has decided, however long the race stands still,
+/// with the 60 in which it then still calls those heard that were.
+const SIGNED_AHEAD: i32 = 140;
 
 /// A decision, and the frame whose step made it.
 pub type Made = (Frame, Decision);
@@ -185,22 +189,37 @@ impl History {
         places.zip(forgotten).for_each(|(place, roll)| *place = Some(roll));
     }
 
-    /// The first frame from `last` on by which each of `seats` has been heard or removed, or has had its time.
-    pub fn windows_closed(&self, last: Frame, mut seats: Seats) -> Option<Frame> {
+    /// The first frame from `last` on by which each of `seats` has raced again, been heard or been removed, or has had its time.
+    pub fn windows_closed(&self, last: Frame, seats: Seats) -> Option<Frame> {
         // Seats that return and say nothing hold a window still, and liars can do so in turn for ever.
-        let is_late = |frame: Frame| self.rules.outlasts_window(frame - last - 2 * MOST_DROPS);
-        let is_open = |seat| self.present.is_unheard_for(seat, self.frame() - last);
-        if seats.iter().any(is_open) && !is_late(self.frame()) {
-            return None;
+        let latest = last + SIGNED_AHEAD + self.rules.longest_absence() + 1;
+        let closed = |seat| self.window_closed(last, seat, latest.min(self.frame()));
+        let closed = |seat| closed(seat).or((self.frame() >= latest).then_some(latest));
+        seats.iter().try_fold(self.at(last)?.frame(), |all, seat| Some(all.max(closed(seat)?)))
+    }
+
+    /// Each tick at the finish asks this several times, so it looks at few of the frames up to `end`.
+    fn window_closed(&self, last: Frame, seat: Seat, end: Frame) -> Option<Frame> {
+        // Earlier marks may have been signed before the finish, and before its player left.
+        let heard_from = last + SIGNED_AHEAD;
+        let mut frame = last;
+        while frame <= end {
+            let roll = self.at(frame)?;
+            frame = if roll.is_unheard_for(seat, 0) {
+                let is_open = |it: &Roll| it.is_unheard_for(seat, it.frame() - frame);
+                let open = self.rolls.partition_point(|it| it.frame() <= frame || is_open(it));
+                self.rolls[0].frame() + open as i32
+            } else if roll.suspended().contains(seat) && frame < heard_from {
+                let later = self.decisions.iter().rev().take_while(|it| it.0 > frame);
+                later.filter(|it| it.1.seat == seat).map(|it| it.0).fold(heard_from, Frame::min)
+            } else if roll.active().contains(seat) && !roll.has_raced(seat) {
+                // Its first input says whether one that is back has left.
+                frame + 1
+            } else {
+                return Some(frame);
+            };
         }
-        let mut rolls = (last.0..=self.frame().0).map_while(|frame| self.at(Frame(frame)));
-        let closed = rolls.find(|roll| {
-            // Its first input says whether one that is back has left.
-            let is_silent = |it| roll.active().contains(it) && !roll.has_raced(it);
-            seats = seats.filter(|it| roll.is_unheard_for(it, 0) || is_silent(it));
-            seats.is_empty() || is_late(roll.frame())
-        });
-        closed.map(Roll::frame)
+        None
     }
 
     fn note(&mut self, at: Frame, decisions: &mut Vec<Decision>) {
