@@ -51,6 +51,8 @@ pub enum Demand {
     RecordsFrom(i32, i32),
     /// No result has standings of a later frame.
     NoStandingsAfter(i32),
+    /// This seat settles no later frame.
+    SettlesAtMost(usize, i32),
     /// This seat's game is told who holds up the race.
     ToldWho(usize),
     /// This seat loads no snapshot.
@@ -168,6 +170,10 @@ impl Demand {
                 let at = it.standings.as_ref()?.frame;
                 (at.0 > last).then(|| format!("a result has standings at {at}"))
             }),
+            Demand::SettlesAtMost(it, last) => {
+                let (frame, _) = settled(race, seat(it)).find(|it| it.0.0 > last)?;
+                Some(format!("it settled frame {frame}"))
+            }
             Demand::NeverLoads(it) => {
                 let load = race.entries(seat(it)).find(|it| matches!(it, Entry::Load { .. }));
                 load.map(|load| format!("{load:?}"))

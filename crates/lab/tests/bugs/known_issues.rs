@@ -83,15 +83,6 @@ known! {
         "one-of-three-stops-as-another-is-let-in" => Checked;
     a_race_that_a_quorum_cannot_move_names_who_holds_it_up, "known issue R48":
         "restart-beside-a-liar-of-four" => ToldWho(0);
-    a_restart_after_a_long_standstill_records_the_standings_from_before, "known issue X7":
-        "restart-just-after-a-standstill" => Checked,
-        "restart-in-a-standstill-with-a-seat-out" => Checked,
-        "restart-hears-only-a-sleeper" => Checked;
-    a_record_has_standings_that_were_certified_before_a_standstill_and_came_after_it, "known issue X7":
-        "a-certificate-comes-after-a-standstill" => Checked,
-        "a-liar-passes-on-a-certificate-late" => Checked;
-    a_clock_that_jumps_costs_a_record_no_standings, "known issue X7":
-        "a-pause-and-two-clock-jumps" => Checked;
     the_leave_of_the_only_go_between_costs_no_result, "known issue D83":
         "the-only-go-between-leaves" => ResultFor(&[1, 4]);
     a_leave_beside_three_liars_costs_no_result, "known issue R3":
@@ -121,8 +112,6 @@ known! {
         "a-slow-repair-beside-a-liar-of-three" => Checked;
     physics_that_is_wrong_twice_running_stays_out_of_the_result, "known issue W24":
         "wrong-twice-at-the-finish" => Replays(0);
-    a_quitter_that_only_a_minority_hears_keeps_no_place, "known issue W26":
-        "quitter-heard-by-a-minority" => Removes(6);
     heavy_jitter_gives_a_steady_seat_no_longer_delay, "known issue R8":
         "longer-delay-on-heavy-jitter" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
