@@ -426,7 +426,7 @@ WIRE = [
     (wire.results_are_saved_before_the_end, lambda seen: seen.syncs.update({0: []})),
     (wire.uploads_are_not_understated, lambda seen: seen.datagrams.extend(seen.datagrams[1000:3000])),
     (wire.secrets_stay_secret, send(lambda seen: seen.seeds[3])),
-    (wire.secrets_stay_secret, lambda seen: seen.outputs.update(trace=seen.keys[1, 2].hex().encode())),
+    (wire.secrets_stay_secret, lambda seen: seen.outputs.update(trace=seen.keys[1, 2].for_tags.hex().encode())),
     (voting.precommits_follow_polkas, resight("vote", lambda s: "precommit" in s.body["ballot"], body={"round": 99})),
     (voting.only_a_naming_halts_or_strikes, forget("complaint")),
     (voting.all_who_race_on_had_halted, halt_later),
