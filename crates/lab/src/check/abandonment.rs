@@ -88,9 +88,15 @@ fn votes_truly(race: &Evidence, life: &Life, found: &mut Found) {
     }
 }
 
-/// Whether no signer called it unfair, or so few that the rest are a quorum.
-fn was_called_fair(race: &Evidence, Certified { frame, signers, .. }: Certified) -> bool {
-    let unfair = signers.filter(|seat| has_called_unfair(race, seat, frame));
+/// Whether no signer called it unfair, or so few that the rest are a quorum. `life` saw it certified at `t`.
+///
+/// No liar's trace is read, so a liar is taken to have called it unfair wherever an honest seat could have.
+fn was_called_fair(race: &Evidence, certified: Certified, life: &Life, t: u64) -> bool {
+    let Certified { frame, signers, .. } = certified;
+    let unfair = signers.filter(|seat| match race.liars.contains(seat) {
+        true => ending::may_miss_one(race, life, frame, race.clocks.at(life, t)),
+        false => has_called_unfair(race, seat, frame),
+    });
     unfair.is_empty() || (signers - unfair).len() >= quorum(race.seats)
 }
 
@@ -111,11 +117,12 @@ fn is_true(race: &Evidence, seat: Seat, record: &Abandoned, found: &mut Found) {
     let frame = stood.map(|(frame, _)| frame);
     let newest = lives.last().filter(|life| life.end.is_some_and(|it| it.1.outcome == NoQuorum));
     // Standings in which the kart of one that gave up stands still would rank it last.
-    let fair = |entry: &Entry| match *entry {
-        Entry::Checkpoint(it) if was_called_fair(race, it) => Some(it.frame),
-        _ => None,
-    };
-    let seen = newest.into_iter().flat_map(Life::entries).filter_map(fair);
+    let seen = newest.into_iter().flat_map(|life| {
+        life.lines.iter().filter_map(move |line| match line.entry {
+            Entry::Checkpoint(it) if was_called_fair(race, it, life, line.t) => Some(it.frame),
+            _ => None,
+        })
+    });
     let newest = seen.filter(|&frame| !ending::misses_one_since_a_standstill(race, frame)).max();
     let removed: Seats = record.removed.iter().copied().collect();
     let what = if record.account.seat != seat {

@@ -84,6 +84,7 @@ pub const ROWS: &[Row] = &[
     row("L21", "duellist-keeps-back-its-votes", &[RecordsFrom(240, 240), SettlesAtMost(0, 540)]),
     row("L21", "duellists-glitch-in-turn", &[ResultFor(&[0, 1]), Replays(0)]),
     row("X6", "fork-at-the-finish-and-a-long-cut", &[Convicts(7)]),
+    row("C4", "paused-just-after-the-finish", &[Keeps(&[2])]),
     row("X3", "heirs-and-a-liar", &[OneResult, NobodyRemoved]),
     row("X3", "bare-quorum-of-heirs", &[OneResult, SettledIsFinal]),
     row("X3", "word-beyond-reach", &[OneResult, SettledIsFinal]),
