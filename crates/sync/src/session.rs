@@ -1,6 +1,7 @@
 //! A session: both halves of one peer, on one thread.
 
 use crate::base::game::saved;
+use crate::simulation::Grid;
 use crate::{Abandonment, Ending, Frame, Game, Node, Roster, Seat, Setup, SetupError};
 use crate::{Schedule, Simulation, Stats, Tick, Time};
 
@@ -20,9 +21,10 @@ impl<G: Game> Session<G> {
         let (state, config) = (game.start(), setup.config.clone());
         let details = game.details(&state);
         details.check_teams(setup.roster.seats().len()).map_err(SetupError::Teams)?;
-        let seats = (game.buttons(), details.teams.clone());
-        let node = Node::new(setup, game.rules(), seats, saved(&game, &state), now)?;
-        let simulation = Simulation::new(game, state, node.roster().seats(), details.teams, config);
+        let buttons_and_teams = (game.buttons(), details.teams.clone());
+        let node = Node::new(setup, game.rules(), buttons_and_teams, saved(&game, &state), now)?;
+        let grid = Grid { seats: node.roster().seats(), teams: details.teams };
+        let simulation = Simulation::new(game, state, grid, config);
         Ok(Session { node, simulation })
     }
 

@@ -241,7 +241,7 @@ fn standings(standings: Option<&Standings>) -> String {
         Some(Standings { frame, ranking, .. }) if !ranking.is_empty() => {
             format!("{}, as certified at frame {frame}", list(ranking.iter().copied()))
         }
-        _ => "none were certified as fair".into(),
+        _ => "none were certified".into(),
     }
 }
 

@@ -60,6 +60,23 @@ fn a_void_result_has_the_last_certified_standings_if_there_were_any() {
     assert_eq!(void(1).0[1], "standings: none were certified");
 }
 
+#[test]
+fn a_proof_that_came_after_the_finish_convicts_its_cheater_and_is_no_result() {
+    let bench = Bench::new();
+    let scenario =
+        include_str!("../../../../scenarios/holes/fork-at-the-finish-and-a-long-cut.toml");
+    bench.write("race.toml", scenario);
+    bench.start("sim race.toml --seed 1 --out out").finish();
+    let (proof, roster) = ("out/race-0000/seat-3.proof.json", "--roster out/race-0000/roster.json");
+    let said = bench.ok(&format!("verify {proof} {roster} --proof"));
+    assert!(said.starts_with("proved: seat 7, key ") && said.lines().count() == 1, "{said}");
+    bench.write("framed", &bench.read(proof).replace(r#""run":{"seat":7"#, r#""run":{"seat":6"#));
+    for files in [proof, "framed --proof"] {
+        let output = bench.start(&format!("verify {files} {roster}")).finish();
+        assert_eq!(output.status.code(), Some(1), "{files}");
+    }
+}
+
 fn key(seat: Seat) -> SecretKey {
     SecretKey::from_seed([seat.into(); 32])
 }

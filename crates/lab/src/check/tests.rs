@@ -1310,6 +1310,32 @@ fn no_record_has_standings_from_after_a_seat_gave_up_on_a_standstill() {
 }
 
 #[test]
+fn each_vote_is_fair_just_if_no_kart_that_may_have_given_up_stands_still_in_it() {
+    let pause = "fault = [{ kind = 'pause', seats = [0, 1, 2], at_s = 3, for_s = 63 }]";
+    let scenario = Scenario::parse(&format!("seconds = 10\nplayers = 4\n{pause}")).unwrap();
+    let record = sim::run(&Plan::new(scenario.clone(), Seed(1))).record;
+    let flipped = |at: i32| {
+        let mut record = record.clone();
+        for line in &mut record.traces[seat(0)] {
+            if let Entry::Vote { frame, fair } = &mut line.entry {
+                *fair ^= frame.0 == at;
+            }
+        }
+        Verdict::of(&Evidence::new(&record, Some(&scenario))).to_string()
+    };
+    assert!(!flipped(0).contains("BROKEN"));
+    assert!(flipped(120).contains("called standings unfair, though nobody can have given up"));
+    assert!(flipped(480).contains("called standings fair in which seat 3, which gave up"));
+}
+
+#[test]
+fn a_seat_that_is_merely_out_makes_no_standings_unfair() {
+    let vote = Entry::Vote { frame: Frame(360), fair: false };
+    let race = Fixture::new(&format!("{GONE}, for_s=5.0"), &[(3, 306, Some(700))]);
+    breaks(race.insert(0, 360, vec![vote]), "called standings unfair");
+}
+
+#[test]
 fn promise_4_a_seat_is_silent_only_once_its_delayed_datagrams_have_come() {
     let flagged = |seat: usize, ms: u32| {
         let delay =

@@ -139,3 +139,21 @@ fn a_receipt_goes_with_its_race() {
     process(folder.path(), &roster("two"));
     assert_eq!(read(folder.path(), "earlier-1/result.receipt.json"), "one");
 }
+
+#[test]
+fn a_late_proof_is_waited_for_and_goes_with_its_race() {
+    let (folder, first) = (tempfile::tempdir().unwrap(), roster("first"));
+    let data = DataFolder::new(folder.path());
+    let version = skidline_sync::PROTOCOL_VERSION;
+    let proof = LateProof::from_json(&format!(r#"{{"protocol":{version},"log":[],"forks":[]}}"#));
+    let (proof, mut keeper) = (proof.unwrap(), crate::keeper::Keeper::new(data.clone(), &first));
+    keeper.handle_proof(proof.clone());
+    assert!(keeper.awaits_result());
+    while keeper.awaits_result() {
+        keeper.poll();
+    }
+    assert_eq!(read(folder.path(), "proof.json"), proof.to_json());
+    process(folder.path(), &roster("second"));
+    assert_eq!(read(folder.path(), "earlier-1/proof.json"), proof.to_json());
+    assert_eq!(data.read_proof(), None);
+}
