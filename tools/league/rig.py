@@ -214,7 +214,7 @@ class Notary:
         return self.end({"finished": {"frame": frame, "hash": ZERO, "ranking": list(ranking)}}, **more).result()
 
     def proof(self, seat):
-        mark = dict(deadlines="00" * 4, lacked=0, blamed=0, unheard=0, expired=0, ready=[], stance="racing")
+        mark = dict(deadlines="00" * 8, lacked=0, blamed=0, unheard=0, expired=0, ready=[], stance="racing")
         mark |= dict(state="00" * 4, extra_delay=0)
 
         def claim(value):

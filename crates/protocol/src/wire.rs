@@ -1,5 +1,6 @@
 //! The protocol's messages and rules, in one place. They change with its [version](crate::PROTOCOL_VERSION).
 
+pub use crate::base::seat::{USUAL_SEATS, WIRE_SEATS};
 pub use crate::base::time::{Beat, FRAME};
 pub use crate::base::{Few, sorted};
 pub use crate::protocol::agreement::{Agreement, Ballot, Opinion, Round};
@@ -12,8 +13,8 @@ pub use crate::protocol::log::{Entry, Log, Vote};
 pub use crate::protocol::mark::{Cell, Deadlines, Mark, Stance, Term, Terms};
 pub use crate::protocol::message::Message;
 pub use crate::protocol::packet::{
-    Header, Held, Legacy, LinkKey, Need, Packet, Part, Parts, Redundancy, Relays, Report, STAMP_US,
-    claimed_sender,
+    Header, Held, LONGEST_PART, Legacy, LinkKey, Need, Packet, Part, Parts, Redundancy, Relays,
+    Report, STAMP_US, claimed_sender,
 };
 pub use crate::protocol::presence::Presence;
 pub use crate::protocol::proof::Proof;

@@ -108,7 +108,8 @@ def enum(**variants):
 
 
 def per_seat(item):
-    return row(*[item] * 8)
+    """The audit knows races of up to eight seats, whose lists all have eight."""
+    return vec(item)
 
 
 def signed(body):
@@ -118,17 +119,17 @@ def signed(body):
 U8 = Type(lambda n: bytes([n]), lambda data, at: (data[at], at + 1))
 U16, U32, U64 = varint(16), varint(32), varint(64)
 FRAME = mapped(U32, lambda n: (n << 1) ^ (n >> 31), lambda z: (z >> 1) ^ -(z & 1))
-SEAT = mapped(U8, int, range(8).index)
+SEAT, SEATS = mapped(U8, int, range(16).index), U16
 TEXT = mapped(vec(U8), str.encode, lambda v: bytes(v).decode())
 HASH, SIGNATURE, LIFE, LINK = raw(32), raw(64), raw(8), raw(12)
 
 TERMS = vec(row(SEAT, U8))
 MARK_FIELDS = dict(
-    deadlines=raw(4),
-    lacked=U8,
-    blamed=U8,
-    unheard=U8,
-    expired=U8,
+    deadlines=raw(8),
+    lacked=SEATS,
+    blamed=SEATS,
+    unheard=SEATS,
+    expired=SEATS,
     ready=TERMS,
     stance=enum(racing=None, leaving=None),
     state=raw(4),
@@ -151,7 +152,7 @@ DECISION = struct(
     why=enum(no_show=None, late=None, returned=None, timed_out=None, divergent=None, left=None),
 )
 FINISH = struct(frame=FRAME, hash=HASH, ranking=vec(SEAT))
-DETAILS = struct(tied=U8, teams=vec(U8), payload=vec(U8))
+DETAILS = struct(tied=SEATS, teams=vec(U8), payload=vec(U8))
 CHECKPOINT = struct(
     frame=FRAME,
     state=HASH,
@@ -164,9 +165,9 @@ TALLY = struct(charged=per_seat(U32), standings=option(FINISH), details=DETAILS,
 RULING = enum(
     start=struct(lives=per_seat(option(LIFE)), setup=HASH),
     admit=signed(JOIN_REQUEST),
-    strike=struct(after=FRAME, out=U8),
+    strike=struct(after=FRAME, out=SEATS),
     resume=struct(frame=FRAME, terms=TERMS),
-    record=struct(frame=FRAME, decisions=vec(DECISION), finishers=vec(row(SEAT, U8))),
+    record=struct(frame=FRAME, decisions=vec(DECISION), finishers=vec(row(SEAT, SEATS))),
     end=row(enum(finished=FINISH, void=struct(cheater=SEAT)), TALLY),
 )
 VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULING, give_up=None))
@@ -190,8 +191,8 @@ MESSAGE = enum(
 )
 
 
-def seats(byte):
-    return {seat for seat in range(8) if byte >> seat & 1}
+def seats(bits):
+    return {seat for seat in range(16) if bits >> seat & 1}
 
 
 def walk(link, seat, frame, back_to):
@@ -208,8 +209,8 @@ REPORT = struct(
     needs=raw(2),
     decided=U32,
     digest=raw(4),
-    flags=raw(5),
-    heard=U8,
+    flags=row(U8, U8, SEATS, SEATS, SEATS),
+    heard=SEATS,
     highest=FRAME,
     behind=per_seat(U32),
     terms=TERMS,
@@ -245,7 +246,7 @@ class Lengthened(bytes):
 
 
 def sender(datagram):
-    return None if not datagram else datagram[0] & 7 if datagram[0] >= 128 else datagram[0]
+    return None if not datagram else datagram[0] & 15 if datagram[0] >= 128 else datagram[0]
 
 
 def as_sent(datagram):
@@ -256,9 +257,9 @@ def lengthened(datagram, last):
     """`last` is the datagram before it from the same process on the same link, if there was one."""
     if datagram[0] < 128 or not last:
         return datagram
-    before, low = int.from_bytes(last[5:9], "little"), (datagram[0] >> 3 & 15) << 16 | datagram[1] << 8 | datagram[2]
-    stamp = (before + (low - before + 2**19) % 2**20 - 2**19) % 2**32
-    long = Lengthened(bytes([datagram[0] & 7]) + last[1:5] + stamp.to_bytes(4, "little") + datagram[3:])
+    before, low = int.from_bytes(last[5:9], "little"), (datagram[0] >> 4 & 7) << 16 | datagram[1] << 8 | datagram[2]
+    stamp = (before + (low - before + 2**18) % 2**19 - 2**18) % 2**32
+    long = Lengthened(bytes([datagram[0] & 15]) + last[1:5] + stamp.to_bytes(4, "little") + datagram[3:])
     long.sent = datagram
     return long
 

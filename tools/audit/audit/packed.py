@@ -3,7 +3,7 @@
 NO_CHAIN = "00" * 12
 STANCES = ["racing", "leaving"]
 BLANK_MARK = dict(
-    deadlines="00000000",
+    deadlines="00" * 8,
     lacked=0,
     blamed=0,
     unheard=0,
@@ -45,25 +45,29 @@ class Bits:
     def frame(self):
         return (self.number(12) - 128 + 2**31) % 2**32 - 2**31
 
+    def seats(self):
+        return self.bits(8) | self.unless(0, self.bits, 8) << 8
+
     def terms(self):
-        seats = self.bits(8)
-        return [[seat, self.number(1, 255)] for seat in range(8) if seats >> seat & 1]
+        seats = self.seats()
+        return [[seat, self.number(1, 255)] for seat in range(16) if seats >> seat & 1]
 
     def report(self):
-        highest, behind = self.frame(), [self.number(2) for _ in range(8)]
+        highest, count = self.frame(), self.unless(8, lambda: self.bits(4) + 1)
+        behind = [self.number(2) for _ in range(count)] + [0] * (8 - count)
         transit, rise, spread = self.bits(16), self.number(1, 255), self.unless(0, self.bits, 8)
         height, redundancy, decided = self.number(1), self.number(1, 4), self.number(2)
-        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 5, 255, []
+        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 5, 2**count - 1, []
         if self.bits(1):
             need, waited, is_partial = self.number(1, 3), self.unless(0, self.bits, 8), self.bits(1)
-            sets = [waited, is_partial] + [self.unless(0, self.bits, 8) for _ in range(3)]
-            heard, terms = self.unless(heard, self.bits, 8), self.unless(terms, self.terms)
-        timing, flags = transit.to_bytes(2, "little") + bytes([rise, spread]), bytes(sets)
-        unread = dict(timing=timing.hex(), needs=bytes([need, redundancy]).hex(), decided=decided, flags=flags.hex())
+            sets = [waited, is_partial] + [self.unless(0, self.seats) for _ in range(3)]
+            heard, terms = self.unless(heard, self.seats), self.unless(terms, self.terms)
+        timing = transit.to_bytes(2, "little") + bytes([rise, spread])
+        unread = dict(timing=timing.hex(), needs=bytes([need, redundancy]).hex(), decided=decided, flags=sets)
         return unread | dict(height=height, digest=digest, heard=heard, highest=highest, behind=behind, terms=terms)
 
     def same(self):
-        return [self.bits(3), self.frame(), self.raw(12)]
+        return [self.bits(4), self.frame(), self.raw(12)]
 
     def sequel(self):
         frames, unknown = self.unless(8, self.number, 5, 255), self.number(3, 255)
@@ -71,7 +75,7 @@ class Bits:
 
     def inputs(self, usual_spans=0):
         """Its link stands where the anchor belongs."""
-        seat, term, last = self.bits(3), self.number(0, 255), self.frame()
+        seat, term, last = self.bits(4), self.number(0, 255), self.frame()
         steps, link = self.unless((0, NO_CHAIN), lambda: (self.number(1, 64), self.raw(12)))
         width = self.number(2, 64)
         spans, marks = self.spans(usual_spans, 0, lambda _: self.bits(width)), self.spans(0, BLANK_MARK, self.mark)
@@ -88,7 +92,7 @@ class Bits:
         return spans
 
     def mark(self, before):
-        readers = {name: (self.bits, 8) for name in before} | {
+        readers = {name: (self.seats,) for name in before} | {
             "deadlines": (self.deadlines, before["deadlines"]),
             "ready": (self.terms,),
             "stance": (lambda: STANCES[self.number(1, 1)],),
@@ -98,11 +102,15 @@ class Bits:
         return {name: self.unless(value, *readers[name]) for name, value in before.items()}
 
     def deadlines(self, before):
-        deadlines, change = int.from_bytes(bytes.fromhex(before), "little"), 0
+        changes = self.changed_deadlines() | self.unless(0, self.changed_deadlines) << 32
+        return (int.from_bytes(bytes.fromhex(before), "little") ^ changes).to_bytes(8, "little").hex()
+
+    def changed_deadlines(self):
+        changes, change = 0, 0
         for seat in range(8):
             change = self.unless(change, self.bits, 4)
-            deadlines ^= change << 4 * seat
-        return deadlines.to_bytes(4, "little").hex()
+            changes |= change << 4 * seat
+        return changes
 
 
 def read(data, at):

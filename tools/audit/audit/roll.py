@@ -59,7 +59,7 @@ class Place:
 
 
 def bits(seats):
-    return bytes([sum(1 << seat for seat in seats)])
+    return codec.SEATS.write(sum(1 << seat for seat in seats))
 
 
 class Roll:
@@ -144,7 +144,7 @@ class Roll:
             b"\1" + codec.U64.write(cell[0]) + cell[1] if (cell := counted.get(seat, it.last)) != it.last else b"\0"
             for seat, it in enumerate(self.places)
         )
-        self.digest = digest(self.digest + bits(played) + bits(counted) + news, 16)
+        self.digest = digest(self.digest + bits(played) + bits(counted) + bytes([len(self.places)]) + news, 16)
         for seat in played:
             place = self.places[seat]
             if seat in counted:

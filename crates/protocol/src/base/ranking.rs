@@ -16,7 +16,7 @@ pub struct Details {
 }
 
 impl Details {
-    /// The most bytes in a payload. With eight signatures, a result's ruling must still fit a datagram.
+    /// The most bytes in a payload. With every signature, a result's ruling must still be short enough to send.
     pub const MAX_PAYLOAD: usize = 256;
 
     /// Finds the first mistake in the details of a race with this ranking.

@@ -3,10 +3,19 @@
 use std::fmt;
 use std::ops::{BitAnd, BitOr, BitXor, Index, IndexMut, Sub};
 
-use serde::{Deserialize, Serialize};
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The most seats a race can have.
 pub const MAX_SEATS: usize = 8;
+
+/// The seats that every encoding has room for. Up to this, [`MAX_SEATS`] can rise with no change to what is signed or sent.
+pub const WIRE_SEATS: usize = 16;
+/// The seats that are always written out. The others take room only in a race that has them.
+pub const USUAL_SEATS: usize = 8;
+
+const _: () = assert!(USUAL_SEATS <= MAX_SEATS && MAX_SEATS <= WIRE_SEATS);
+const _: () = assert!(WIRE_SEATS == u16::BITS as usize, "a set of seats has a bit for each");
 
 /// A player's place in the roster. Always below [`MAX_SEATS`], even when read from the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -22,7 +31,7 @@ impl Seat {
     /// Its position in the roster.
     pub fn index(self) -> usize {
         // It is less already. Saying so spares every lookup its check.
-        usize::from(self.0) % MAX_SEATS
+        usize::from(self.0).min(MAX_SEATS - 1)
     }
 }
 
@@ -47,17 +56,18 @@ impl fmt::Display for Seat {
 
 /// A set of seats. Iterates in seat order.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Seats(pub(crate) u8);
+#[serde(try_from = "u16")]
+pub struct Seats(pub(crate) u16);
 
 impl Seats {
     /// The empty set.
     pub const NONE: Seats = Seats(0);
     /// Every seat a race can have.
-    pub const ALL: Seats = Seats(u8::MAX);
+    pub const ALL: Seats = Seats(u16::MAX >> (WIRE_SEATS - MAX_SEATS));
 
     /// Seats `0..count`.
     pub fn first(count: usize) -> Seats {
-        (0..count).filter_map(Seat::new).collect()
+        Seats(Seats::ALL.0.unbounded_shr(MAX_SEATS.saturating_sub(count) as u32))
     }
 
     /// Whether `seat` is in the set.
@@ -102,7 +112,7 @@ impl Seats {
 
     /// The seats for which `keep` holds.
     pub fn filter(self, mut keep: impl FnMut(Seat) -> bool) -> Seats {
-        self.iter().fold(Seats::NONE, |kept, seat| Seats(kept.0 | u8::from(keep(seat)) << seat.0))
+        self.iter().fold(Seats::NONE, |kept, seat| Seats(kept.0 | u16::from(keep(seat)) << seat.0))
     }
 }
 
@@ -113,7 +123,7 @@ pub struct SeatsIter(Seats);
 impl Iterator for SeatsIter {
     type Item = Seat;
     fn next(&mut self) -> Option<Seat> {
-        let seats = std::num::NonZeroU8::new(self.0.0)?;
+        let seats = std::num::NonZeroU16::new(self.0.0)?;
         self.0.0 &= self.0.0 - 1;
         Some(Seat(seats.trailing_zeros() as u8))
     }
@@ -130,6 +140,15 @@ impl IntoIterator for Seats {
 impl FromIterator<Seat> for Seats {
     fn from_iter<I: IntoIterator<Item = Seat>>(seats: I) -> Seats {
         seats.into_iter().fold(Seats::NONE, Seats::with)
+    }
+}
+
+impl TryFrom<u16> for Seats {
+    type Error = &'static str;
+    fn try_from(bits: u16) -> Result<Seats, Self::Error> {
+        (bits & !Seats::ALL.0 == 0)
+            .then_some(Seats(bits))
+            .ok_or("a set has a seat that no race has")
     }
 }
 
@@ -174,9 +193,9 @@ impl fmt::Debug for Seats {
 }
 
 /// One `T` for each possible seat.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+///
+/// It is written as a list. Past the first eight, the defaults at its end are left out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PerSeat<T>(pub [T; MAX_SEATS]);
 
 impl<T> PerSeat<T> {
@@ -195,6 +214,59 @@ impl<T> PerSeat<Option<T>> {
     /// The seats that have a value.
     pub fn present(&self) -> Seats {
         Seats::ALL.filter(|seat| self[seat].is_some())
+    }
+}
+
+impl<T: Default + PartialEq + Serialize> Serialize for PerSeat<T> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        per_seat::serialize(&self.0, out)
+    }
+}
+
+impl<'de, T: Default + Deserialize<'de>> Deserialize<'de> for PerSeat<T> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<PerSeat<T>, D::Error> {
+        from.deserialize_seq(Filling(PerSeat::default()))
+    }
+}
+
+struct Filling<T>(PerSeat<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for Filling<T> {
+    type Value = PerSeat<T>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a list of at most {MAX_SEATS}")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut list: A) -> Result<PerSeat<T>, A::Error> {
+        let mut count = 0;
+        while let Some(value) = list.next_element()? {
+            let Some(place) = self.0.0.get_mut(count) else {
+                return Err(de::Error::invalid_length(count + 1, &self));
+            };
+            (*place, count) = (value, count + 1);
+        }
+        Ok(self.0)
+    }
+}
+
+/// Writes an array as a [`PerSeat`] is written.
+pub mod per_seat {
+    use super::*;
+
+    pub fn serialize<T: Default + PartialEq + Serialize, S: Serializer>(
+        values: &[T; MAX_SEATS],
+        out: S,
+    ) -> Result<S::Ok, S::Error> {
+        let (blank, more) = (T::default(), &values[USUAL_SEATS..]);
+        let more = more.iter().rposition(|it| *it != blank).map_or(0, |last| last + 1);
+        values[..USUAL_SEATS + more].serialize(out)
+    }
+
+    pub fn deserialize<'de, T: Default + Deserialize<'de>, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<[T; MAX_SEATS], D::Error> {
+        PerSeat::deserialize(from).map(|it| it.0)
     }
 }
 

@@ -17,6 +17,7 @@ pub struct Checkpoint {
     /// How the snapshot is checked piece by piece.
     pub outline: Outline,
     /// The game's standings, leader first, and what each seat has been charged.
+    #[serde(with = "crate::base::seat::per_seat")]
     pub standings: [Option<Seat>; MAX_SEATS],
     pub charged: PerSeat<u32>,
 }

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::base::seat::WIRE_SEATS;
 use crate::{Bytes, Frame, PerSeat, Seat, Seats};
 
 /// Numbers a seat's streams from 0. The log names the one life that may sign each.
@@ -63,7 +64,7 @@ impl Mark {
 
 /// A number of frames for each seat, in four bits each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Deadlines(pub Bytes<4>);
+pub struct Deadlines(pub Bytes<{ WIRE_SEATS / 2 }>);
 
 impl Deadlines {
     /// A deadline of 0 is only for a stream that has stopped, so it is not that of a blank mark.

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::base::seat::WIRE_SEATS;
 use crate::protocol::chain::ChainLink;
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::Entry;
@@ -16,12 +17,21 @@ use crate::protocol::ruling::Height;
 use crate::protocol::run::{Claim, Sequel};
 use crate::protocol::signing::{SigningContext, encode};
 use crate::protocol::snapshot::{PIECE, PieceId};
-use crate::{Bytes, Frame, MAX_SEATS, PROTOCOL_VERSION, PerSeat, Seat, Seats, SecretKey};
+use crate::{Bytes, Frame, PROTOCOL_VERSION, PerSeat, Seat, Seats, SecretKey};
 
 /// No datagram is longer.
 pub const MAX_DATAGRAM: usize = 1200;
 /// None that this library sends is: every path takes 576 bytes with their headers.
 pub const SAFE_DATAGRAM: usize = 548;
+/// A part that is too long for one of those goes in at most so many fragments.
+pub const MOST_FRAGMENTS: usize = 4;
+/// No part is longer, however many seats the race has.
+pub const LONGEST_PART: usize = MOST_FRAGMENTS * PIECE;
+
+/// The bits of a seat's number.
+const SEAT_BITS: u32 = WIRE_SEATS.ilog2();
+/// Those of the stamp that a short header has room for, beside the seat and the bit that says that it is short.
+const STAMP_BITS: u32 = 24 - 1 - SEAT_BITS;
 /// `docs/threat-model.md` works out what it takes to forge one.
 const TAG: usize = 5;
 
@@ -39,14 +49,15 @@ pub struct Header {
 }
 
 impl Header {
-    /// The header of `datagram`, which nothing vouches for yet. A short one has only the low 20 bits of
+    /// The header of `datagram`, which nothing vouches for yet. A short one has only the low 19 bits of
     /// its stamp, and takes the rest from the `last` on its link.
     pub fn of(datagram: &[u8], last: Option<Header>) -> Option<Header> {
         let &[first @ 0x80..=0xff, middle, low, ..] = datagram else {
             return postcard::from_bytes(datagram).ok();
         };
-        let (last, stamp) = (last?, u32::from_be_bytes([0, first >> 3, middle, low]));
-        let lead = (stamp.wrapping_sub(last.stamp) << 12) as i32 >> 12;
+        let (last, stamp) = (last?, u32::from_be_bytes([0, first >> SEAT_BITS, middle, low]));
+        let unsent = u32::BITS - STAMP_BITS;
+        let lead = (stamp.wrapping_sub(last.stamp) << unsent) as i32 >> unsent;
         let stamp = last.stamp.wrapping_add_signed(lead);
         Some(Header { from: claimed_sender(datagram)?, stamp, ..last })
     }
@@ -58,7 +69,7 @@ impl Header {
 
     fn short(&self) -> [u8; 3] {
         let [_, high, middle, low] = self.stamp.to_be_bytes();
-        [0x80 | high << 3 | u8::from(self.from), middle, low]
+        [0x80 | high << SEAT_BITS | u8::from(self.from), middle, low]
     }
 }
 
@@ -228,12 +239,17 @@ pub enum Need {
 
 /// The last frame held of each stream, as the highest and how far each is behind that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Held(Frame, [u32; MAX_SEATS]);
+pub struct Held(Frame, PerSeat<u32>);
 
 impl Held {
     pub fn new(held: &PerSeat<Frame>) -> Held {
         let highest = held.0.into_iter().max().unwrap_or_default();
-        Held(highest, held.0.map(|frame| (highest - frame) as u32))
+        Held(highest, PerSeat(held.0.map(|frame| (highest - frame) as u32)))
+    }
+
+    /// The same for a race of these `seats`. It lacks nothing of any other, which takes no room to say.
+    pub fn among(self, seats: Seats) -> Held {
+        Held(self.0, PerSeat::from_fn(|seat| if seats.contains(seat) { self.1[seat] } else { 0 }))
     }
 
     /// What to put in [`Report::decided`].
@@ -242,7 +258,7 @@ impl Held {
     }
 
     pub fn of(&self, seat: Seat) -> Frame {
-        Frame(self.0.0.saturating_sub_unsigned(self.1[seat.index()]))
+        Frame(self.0.0.saturating_sub_unsigned(self.1[seat]))
     }
 }
 
@@ -297,7 +313,9 @@ impl LinkKey {
 
 /// The seat that a datagram says it is from, and so the key to open it with.
 pub fn claimed_sender(datagram: &[u8]) -> Option<Seat> {
-    Seat::new(datagram.first().map(|&it| if it < 0x80 { it } else { it & 7 })?.into())
+    Seat::new(
+        datagram.first().map(|&it| if it < 0x80 { it } else { it % (1 << SEAT_BITS) })?.into(),
+    )
 }
 
 /// The parts of a datagram, up to the first that doesn't parse.
@@ -333,13 +351,13 @@ fn fragments(part: Vec<u8>) -> Vec<Vec<u8>> {
 
 /// A datagram being written.
 pub struct Packet {
-    bytes: [u8; MAX_DATAGRAM],
+    bytes: [u8; Packet::HEADER + LONGEST_PART + TAG],
     len: usize,
 }
 
 impl Default for Packet {
     fn default() -> Packet {
-        Packet { bytes: [0; MAX_DATAGRAM], len: Packet::HEADER }
+        Packet { bytes: [0; _], len: Packet::HEADER }
     }
 }
 
@@ -365,7 +383,7 @@ impl Packet {
 
     /// Adds `part` if it fits.
     pub fn push(&mut self, part: &Part) -> bool {
-        let room = &mut self.bytes[self.len..MAX_DATAGRAM - TAG];
+        let room = self.room();
         let used = packed::write(part, room);
         let used = used.or_else(|| Some(postcard::to_slice(part, room).ok()?.len()));
         used.map(|used| self.len += used).is_some()
@@ -373,8 +391,14 @@ impl Packet {
 
     /// Adds an encoded part if it fits.
     pub fn push_encoded(&mut self, part: &[u8]) -> bool {
-        let room = self.bytes[self.len..MAX_DATAGRAM - TAG].get_mut(..part.len());
+        let room = self.room().get_mut(..part.len());
         room.map(|room| room.copy_from_slice(part)).map(|()| self.len += part.len()).is_some()
+    }
+
+    /// Any part fits by itself. The packet may then be longer than a datagram, and has to be [split](Self::split).
+    fn room(&mut self) -> &mut [u8] {
+        let end = if self.is_empty() { Self::HEADER + LONGEST_PART } else { MAX_DATAGRAM - TAG };
+        &mut self.bytes[self.len..end.max(self.len)]
     }
 
     /// Its parts in packets of `SAFE_DATAGRAM` bytes at most. It is empty again afterwards.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::mark::{Cell, Mark, Stance, Term, Terms};
 use crate::protocol::ruling::{Decision, minority, quorum};
 use crate::protocol::{FIRST_FRAME, FrameInputs};
-use crate::{Bytes, Change, FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats, Why};
+use crate::{Bytes, Change, FRAMES_PER_SECOND, Frame, MAX_SEATS, PerSeat, Seat, Seats, Why};
 pub use budget::BLAME;
 use budget::Budgets;
 
@@ -105,6 +105,24 @@ struct Place {
     left: Option<Frame>,
 }
 
+/// That of a seat which the race doesn't have.
+impl Default for Place {
+    fn default() -> Place {
+        Place {
+            state: SeatState::Removed,
+            last: Cell::default(),
+            counted: FIRST_FRAME - 2,
+            arrears: 0,
+            unheard: 0,
+            differed: false,
+            struck: [FIRST_FRAME - 1; 2],
+            returned: FIRST_FRAME - VOUCHING,
+            returns_in_vain: 0,
+            left: None,
+        }
+    }
+}
+
 /// The roll as a frame leaves it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roll {
@@ -141,15 +159,8 @@ impl Roll {
                 (true, true) => SeatState::Active { term: 0, since: FIRST_FRAME },
                 (true, false) => SeatState::Suspended { since: FIRST_FRAME },
             },
-            last: Cell::default(),
             counted: FIRST_FRAME - if present.contains(seat) { 1 } else { 2 },
-            arrears: 0,
-            unheard: 0,
-            differed: false,
-            struck: [FIRST_FRAME - 1; 2],
-            returned: FIRST_FRAME - VOUCHING,
-            returns_in_vain: 0,
-            left: None,
+            ..Place::default()
         };
         let mut roll = Roll {
             frame: FIRST_FRAME - 1,
@@ -343,7 +354,8 @@ impl Roll {
         (self.frame, self.played) = (self.frame + 1, self.active());
         // Marks seldom change, so only the changes are hashed.
         let news = PerSeat::from_fn(|seat| cells[seat].filter(|it| *it != self.places[seat].last));
-        let (hashed, mut room) = ((self.digest, self.played, cells.present(), news), [0; 512]);
+        let hashed = (self.digest, self.played, cells.present(), news);
+        let mut room = [0; 80 * MAX_SEATS];
         self.digest = Digest::of(postcard::to_slice(&hashed, &mut room).expect("a cell is short"));
         for seat in self.played {
             let place = &mut self.places[seat];

@@ -15,7 +15,7 @@ use crate::{
 /// The number of rulings before the one in question. The start has height 0.
 pub type Height = u32;
 
-/// The most decisions in one record. With eight signatures it must still fit a datagram.
+/// The most decisions in one record. With every signature it must still fit one part.
 pub const MOST_RECORDED: usize = 64;
 
 /// One entry of the log.

@@ -35,7 +35,7 @@ pub struct Run {
 
 impl Run {
     /// Whether a run may have this many spans and marks, however long each turns out. Any two claims
-    /// must fit one datagram, or a cheater could stop a peer with a proof too long to pass on.
+    /// must fit one part, or a cheater could stop a peer with a proof too long to pass on.
     pub fn has_room_for(spans: usize, marks: usize) -> bool {
         11 * spans + 32 * marks <= 472
     }

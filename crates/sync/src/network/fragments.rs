@@ -1,13 +1,13 @@
 //! Putting together a part that was too long for one datagram.
 
 use crate::Bytes;
-use crate::protocol::packet::Part;
+use crate::protocol::packet::{LONGEST_PART, MOST_FRAGMENTS, Part};
 
 /// A link has one such part under way. Its fragments may come in any order, and from different sendings.
 #[derive(Debug, Default)]
 pub struct Fragments {
     id: Bytes<4>,
-    pieces: [Vec<u8>; 3],
+    pieces: [Vec<u8>; MOST_FRAGMENTS],
 }
 
 impl Fragments {
@@ -17,7 +17,8 @@ impl Fragments {
             *self = Fragments { id, ..Fragments::default() };
         }
         *self.pieces.get_mut(usize::from(index))? = bytes;
-        let whole = Some(self.pieces.concat()).filter(|whole| Bytes::of(whole) == id)?;
+        let is_whole = |all: &Vec<u8>| all.len() <= LONGEST_PART && Bytes::of(all) == id;
+        let whole = Some(self.pieces.concat()).filter(is_whole)?;
         *self = Fragments::default();
         Some(Part::unpack(&whole)?.0).filter(|part| !matches!(part, Part::Fragment(..)))
     }

@@ -28,7 +28,8 @@ fn terms() -> Terms {
 
 fn mark(stance: Stance) -> Mark {
     let [lacked, blamed, unheard, expired] = [1, 2, 3, 4].map(Seats::first);
-    let (deadlines, ready, state) = (Deadlines(Bytes([5, 6, 7, 8])), terms(), Bytes([9; _]));
+    let (deadlines, ready, state) =
+        (Deadlines(Bytes([5, 6, 7, 8, 11, 12, 13, 14])), terms(), Bytes([9; _]));
     Mark { deadlines, lacked, blamed, unheard, expired, ready, stance, state, extra_delay: 10 }
 }
 

@@ -3,7 +3,8 @@
 //! A packed part begins with a one, which no plain part does, and then with two bits that say its kind.
 
 use super::bits::{Bits, Coder};
-use super::{Held, Legacy, Need, Part, Redundancy, Relays, Report};
+use super::{Held, Legacy, Need, Part, Redundancy, Relays, Report, SEAT_BITS};
+use crate::base::seat::{USUAL_SEATS, WIRE_SEATS};
 use crate::protocol::chain::{CHAIN, ChainLink, walk_back};
 use crate::protocol::mark::{Deadlines, Mark, Stance, Terms};
 use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Sequel, Span};
@@ -44,11 +45,15 @@ pub fn read(bytes: &[u8]) -> Option<(Part, usize)> {
 }
 
 fn seat(coder: &mut impl Coder, seat: Seat) -> Option<Seat> {
-    coder.bits(3, u8::from(seat))?.try_into().ok()
+    coder.bits(SEAT_BITS, u8::from(seat))?.try_into().ok()
 }
 
 fn seats(coder: &mut impl Coder, seats: Seats) -> Option<Seats> {
-    coder.bits(8, seats.0).map(Seats)
+    let width = USUAL_SEATS as u32;
+    let usual = coder.bits(width, seats.0 % (1 << width))?;
+    let more =
+        coder.unless(0, seats.0 >> width, |to, it| to.bits(WIRE_SEATS as u32 - width, it))?;
+    (more << width | usual).try_into().ok()
 }
 
 /// It counts from just before the countdown.
@@ -74,7 +79,12 @@ fn same(
 fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
     use Redundancy::*;
     let mut held = Held(frame(coder, it.held.0)?, it.held.1);
-    for behind in &mut held.1 {
+    // The seats that it has anything to say of, which are nearly always those of the race.
+    let named = Seats::ALL.filter(|seat| it.held.1[seat] > 0) | it.heard;
+    let count = (u16::BITS - named.0.leading_zeros()).max(1);
+    let count =
+        coder.unless(USUAL_SEATS as u32, count, |to, it| Some(to.bits(SEAT_BITS, it - 1)? + 1))?;
+    for behind in held.1.0.get_mut(..count as usize)? {
         *behind = coder.number(2, *behind)?;
     }
     let usual = Report {
@@ -86,7 +96,7 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
         redundancy: coder.one_of(&[Sparse, Light, Plain, Sometimes, Double], it.redundancy)?,
         decided: coder.number(2, it.decided)?,
         digest: Bytes(coder.bytes(it.digest.0)?),
-        heard: Seats::ALL,
+        heard: Seats::first(count as usize),
         ..Report::default()
     };
     let needs = [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave];
@@ -102,7 +112,7 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
                 standby: coder.unless(Seats::NONE, it.relays.standby, seats)?,
             },
             unanchored: coder.unless(Seats::NONE, it.unanchored, seats)?,
-            heard: coder.unless(Seats::ALL, it.heard, seats)?,
+            heard: coder.unless(usual.heard, it.heard, seats)?,
             terms: coder.unless(Terms::default(), it.terms, terms)?,
             ..usual
         })
@@ -182,11 +192,20 @@ fn mark<C: Coder>(coder: &mut C, before: Mark, it: Mark) -> Option<Mark> {
 
 /// Seats mostly have the same deadline, and it mostly changes for one of them or for all.
 fn deadlines(coder: &mut impl Coder, before: Deadlines, it: Deadlines) -> Option<Deadlines> {
-    let [before, it] = [before, it].map(|it| u32::from_le_bytes(it.0.0));
-    let (mut coded, mut change) = (before, 0);
+    let [before, it] = [before, it].map(|it| u64::from_le_bytes(it.0.0));
+    let (changes, width) = (before ^ it, 4 * USUAL_SEATS as u32);
+    let usual = changed_deadlines(coder, changes as u32)?;
+    let more = coder.unless(0, (changes >> width) as u32, changed_deadlines)?;
+    Some(Deadlines(Bytes((before ^ (u64::from(more) << width | u64::from(usual))).to_le_bytes())))
+}
+
+/// Those of the usual seats, or of the rest.
+fn changed_deadlines(coder: &mut impl Coder, changes: u32) -> Option<u32> {
+    const { assert!(4 * USUAL_SEATS == u32::BITS as usize) };
+    let (mut coded, mut change) = (0, 0);
     for shift in (0..u32::BITS).step_by(4) {
-        change = coder.unless(change, (before ^ it) >> shift & 15, |to, it| to.bits(4, it))?;
-        coded ^= change << shift;
+        change = coder.unless(change, changes >> shift & 15, |to, it| to.bits(4, it))?;
+        coded |= change << shift;
     }
-    Some(Deadlines(Bytes(coded.to_le_bytes())))
+    Some(coded)
 }

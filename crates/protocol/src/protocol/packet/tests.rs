@@ -1,7 +1,7 @@
 //! Datagrams and their tags.
 
-use crate::MAX_DATAGRAM;
 use crate::fixture::*;
+use crate::{Details, MAX_DATAGRAM, MAX_SEATS, Standings};
 
 fn keys(race: &str, me: usize, peer: usize) -> [LinkKey; 2] {
     LinkKey::pair(&SigningContext::new(roster(race)), &key(seat(me)), seat(me), seat(peer)).unwrap()
@@ -106,7 +106,7 @@ fn a_claim_travels_with_only_the_changes_of_its_marks_and_no_anchor_beside_a_lin
 #[test]
 fn a_short_header_opens_only_near_the_last_stamp_of_its_own_life() {
     let [key, _] = keys("field", 1, 2);
-    for stamp in [4, (1 << 20) - 1, u32::MAX] {
+    for stamp in [4, (1 << 19) - 1, u32::MAX] {
         let (header, mut packet) = (Header { stamp, ..header() }, Packet::default());
         packet.push(&Part::Extra);
         let datagram = packet.authenticate_with(&header, true, &key);
@@ -114,9 +114,9 @@ fn a_short_header_opens_only_near_the_last_stamp_of_its_own_life() {
         let opened = |last| key.open(datagram, last).map(|(header, _)| header);
         let after =
             |lead| opened(Some(Header { stamp: stamp.wrapping_add_signed(lead), ..header }));
-        assert_eq!([-1, 1, 1 << 19, 1 - (1 << 19)].map(after), [Some(header); 4]);
+        assert_eq!([-1, 1, 1 << 18, 1 - (1 << 18)].map(after), [Some(header); 4]);
         // A replay comes round to the same low bits, or meets a later life.
-        assert_eq!([1 << 20, (1 << 19) + 1, -(1 << 19)].map(after), [None; 3]);
+        assert_eq!([1 << 19, (1 << 18) + 1, -(1 << 18)].map(after), [None; 3]);
         assert_eq!([None, Some(Header { life: Bytes([9; _]), ..header })].map(opened), [None; 2]);
     }
 }
@@ -186,4 +186,83 @@ fn a_link_prolongs_a_claim_that_came_by_another_link_of_the_same_frame() {
     claim.same = Some((2, Bytes([1; _])));
     assert!(!claim.prolong(Frame(13), Bytes([2; _])));
     assert!(claim.prolong(Frame(13), chain(1, 10).link(Frame(13)).unwrap()));
+}
+
+/// Each is the longest that a peer takes or sends. Seats that [`MAX_SEATS`] leaves out are reckoned at their longest.
+#[test]
+fn the_longest_of_each_part_can_be_sent_with_all_the_seats_of_the_wire() {
+    use crate::protocol::ruling::MOST_RECORDED;
+    let (last, frame, signature) = (seat(MAX_SEATS - 1), Frame(i32::MIN), Bytes([1; 64]));
+    let terms = Terms(PerSeat([Some(255); _]));
+    let [lacked, blamed, unheard, expired] = [Seats::ALL; 4];
+    let value = Mark { lacked, blamed, unheard, expired, ready: terms, ..Mark::default() };
+    let mut claim = Field::after(&[]).claim(1, 10, &[(1, 9)]);
+    let marks = (0..).take_while(|&it| Run::has_room_for(1, it)).last().unwrap();
+    let spans = (0..).take_while(|&it| Run::has_room_for(it, marks)).last().unwrap();
+    (claim.run.body.last, claim.same) = (frame, Some((1, Bytes::default())));
+    claim.run.body.marks = vec![Span { value, frames: 1 }; marks];
+    claim.run.body.spans = vec![Span { value: u64::MAX, frames: 1 }; spans];
+    let proof = Part::Gossip(Message::Proof(Proof::Inputs(claim.clone(), claim)).into());
+    let (absent, set) = (WIRE_SEATS - MAX_SEATS, 3 - encode(&Seats::ALL).len());
+    assert!(encode(&proof).len() + 2 * marks * (2 * absent + 4 * set) <= LONGEST_PART);
+
+    // With no signature, a ruling must leave room for all of them and for what else grows with the seats.
+    let (ranking, hash, charged) =
+        (vec![last; WIRE_SEATS], Hash::default(), PerSeat([u32::MAX; _]));
+    let outline = Outline { bytes: u32::MAX, state_bytes: u32::MAX, top: hash };
+    let (inputs, standings) = (Bytes::default(), [Some(last); _]);
+    let checkpoint = Checkpoint { frame, state: hash, inputs, outline, standings, charged };
+    let standings = Some(Standings { frame, hash, ranking: ranking.clone() });
+    let tally = Tally { charged, standings, last: Some(checkpoint.into()), ..Tally::default() };
+    let decisions = vec![
+        Decision { frame, ..Decision::new(last, Change::Remove, frame, Why::Late) };
+        MOST_RECORDED
+    ];
+    for (ruling, more) in [
+        (
+            Ruling::End(Outcome::Finished { frame, hash, ranking }, tally),
+            Details::MAX_PAYLOAD + 14 * WIRE_SEATS,
+        ),
+        (Ruling::Record { frame, decisions, finishers: Vec::new() }, 7 * WIRE_SEATS),
+    ] {
+        let body = Vote { height: u32::MAX, round: u32::MAX, ballot: Ballot::Precommit(ruling) };
+        let entry =
+            Part::Ruled(Entry { body, signatures: vec![(last, signature); WIRE_SEATS] }.into());
+        assert!(encode(&entry).len() + more <= LONGEST_PART, "{}", encode(&entry).len() + more);
+    }
+}
+
+#[test]
+fn a_part_that_is_longer_than_a_datagram_goes_by_itself_in_safe_fragments() {
+    let long =
+        |bytes: usize| Part::Piece(Frame(0), PieceId { level: 0, index: 0 }, vec![7; bytes - 6]);
+    let mut packet = Packet::default();
+    assert!(!packet.push(&long(LONGEST_PART + 1)) && packet.push(&long(LONGEST_PART)));
+    assert!(!packet.push(&Part::Extra));
+    assert_eq!(Vec::from_iter(packet.split().iter().map(Packet::len)), [534; 4]);
+    assert!(packet.push(&Part::Extra) && !packet.push(&long(MAX_DATAGRAM)));
+}
+
+#[test]
+fn every_seat_can_send_and_be_named() {
+    for from in Seats::ALL {
+        let header = Header { from, stamp: u32::MAX, ..header() };
+        assert_eq!(
+            Header::of(&header.short(), Some(Header { from: seat(0), ..header })),
+            Some(header)
+        );
+        let mut claim = Field::after(&[]).claim(1, 10, &[(1, 9)]);
+        let mark = &mut claim.run.body.marks[0].value;
+        (claim.run.seat, mark.lacked, mark.ready.0[from]) = (from, from.into(), Some(1));
+        mark.deadlines.set(from, 7);
+        let held = Held::new(&PerSeat::from_fn(|it| Frame(if it == from { 5 } else { 9 })));
+        let report =
+            Part::Report(Report { held, heard: Seats::first(from.index()), ..Report::default() });
+        for part in [Part::Inputs(claim), Part::Same(from, Frame(1), Bytes::default()), report] {
+            assert!(part.packed()[0] >= 0x80);
+            for bytes in [part.packed(), encode(&part)] {
+                assert_eq!(Part::unpack(&bytes), Some((part.clone(), &[][..])));
+            }
+        }
+    }
 }

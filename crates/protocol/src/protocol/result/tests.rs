@@ -160,7 +160,7 @@ fn details_that_no_race_can_have_do_not_pass_though_a_quorum_signed_them() {
 }
 
 #[test]
-fn the_ruling_with_the_most_details_fits_a_datagram() {
+fn the_ruling_with_the_most_details_fits_a_packet() {
     let (teams, payload) = (vec![255; 8], vec![255; Details::MAX_PAYLOAD]);
     let Ruling::End(outcome, _) = finished(&[7, 6, 5, 4, 3, 2, 1, 0]) else { unreachable!() };
     let details = Details { tied: seats("0"), teams, payload };

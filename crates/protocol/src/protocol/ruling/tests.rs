@@ -38,3 +38,16 @@ fn a_ruling_is_padded_once_any_of_its_lists_is_longer_than_a_race_can_need() {
     ];
     assert_eq!(lengths, [64, 8, 8].map(Some));
 }
+
+#[test]
+fn any_two_quorums_share_a_seat_and_from_four_seats_up_two() {
+    for members in 2..=crate::base::seat::WIRE_SEATS {
+        let (needed, least) = (quorum(members), if members < 4 { 1 } else { 2 });
+        let sets = (0..1u32 << members).filter(|it| it.count_ones() as usize == needed);
+        // Seats are alike, so one of the two may be the lowest.
+        let shared = sets.map(|it| (it % (1 << needed)).count_ones()).min();
+        assert!(shared >= Some(least) && 2 * needed > members, "{members}");
+        // It is no larger than that takes, and no minority is one.
+        assert!(2 * (needed - 1) < members + least as usize && minority(members) < needed);
+    }
+}
