@@ -425,7 +425,7 @@ fn an_outvoted_peer_repairs_though_some_seats_never_vote() {
 #[test]
 fn pieces_are_asked_of_a_peer_that_is_in_touch_and_needs_no_snapshot_itself() {
     let mut rig = Rig::restarted();
-    rig.offer("1", Some(&snapshot(120, 99))).pass(ms(500)).recover();
+    rig.offer("1", Some(&snapshot(120, 9))).pass(ms(500)).recover();
     rig.report("2", |its| its.need = Need::Snapshot).report("3", |_| {});
     let mut sent = rig.line(ROOMY).sends();
     sent.retain(|(_, parts)| matches!(parts[0], Part::Ask(..)));
