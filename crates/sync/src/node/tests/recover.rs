@@ -438,7 +438,7 @@ fn pieces_are_asked_of_a_peer_that_is_in_touch_and_needs_no_snapshot_itself() {
 #[test]
 fn a_server_of_a_false_piece_is_no_longer_told_that_a_snapshot_is_needed() {
     let mut rig = Rig::restarted();
-    rig.offer("12", Some(&snapshot(120, 99))).recover();
+    rig.offer("12", Some(&snapshot(120, 9))).recover();
     rig.send(1, Part::Piece(Frame(120), PieceId { level: 0, index: 0 }, vec![0]));
     assert_eq!(rig.offer("2", Some(&snapshot(240, 99))).fetching(), Some(240));
     let sent = rig.line(ROOMY).sends();
