@@ -7,7 +7,7 @@ use std::iter::successors;
 use std::time::Duration;
 
 use skidline_sync::wire::{Cell, Chain, ChainLink, Claim, Insight, MIN_RUN, Mark, Terms, encode};
-use skidline_sync::{Bytes, Frame, PerSeat, Seats, Time};
+use skidline_sync::{Bytes, Frame, Seats, Time};
 
 use super::claims;
 use super::forger::Forger;
@@ -94,7 +94,7 @@ fn true_mark(before: Mark, frame: Frame, now: Time, insight: Insight, forger: &F
         blamed: before.blamed,
         unheard: others.filter(|seat| now - forger.heard[seat] > UNHEARD),
         expired: Seats::NONE,
-        ready: Terms(PerSeat::from_fn(ready)),
+        ready: Terms::from_fn(ready),
         stance: forger.honest_mark.stance,
         state: state.unwrap_or(before.state),
         extra_delay: 0,

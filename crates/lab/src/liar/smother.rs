@@ -43,7 +43,7 @@ impl Pad {
         (mark.lacked, mark.blamed, mark.unheard, mark.expired) = (some, some, some, some);
         (mark.state, mark.deadlines.0) =
             (Bytes::of(&frame.0.to_le_bytes()), Bytes::of(&frame.0.to_be_bytes()));
-        some.iter().for_each(|seat| mark.ready.0[seat] = Some(0));
+        some.iter().for_each(|seat| mark.ready.set(seat, Some(0)));
         Cell { value: u64::MAX - frame.0 as u64, mark }
     }
 
@@ -144,7 +144,8 @@ impl Cheat for Siphon {
             if let Part::Report(report) = part {
                 let mut held = PerSeat::from_fn(|seat| report.held.of(seat));
                 held[me] = self.0 - BEFORE;
-                (report.held, report.terms.0[me]) = (Held::new(&held), Some(1));
+                report.held = Held::new(&held);
+                report.terms.set(me, Some(1));
                 (report.relays.needed, report.unanchored) = (Seats::ALL, Seats::ALL);
                 report.redundancy = Redundancy::Double;
                 turn.attempt();

@@ -109,18 +109,18 @@ impl Peer {
     /// The suspended seats whose streams it holds up to `frame`.
     pub fn returning(&self, frame: Frame) -> Terms {
         let suspended = self.history.roll().suspended();
-        Terms(PerSeat::from_fn(|seat| {
+        Terms::from_fn(|seat| {
             let id = self.followed(seat);
             (suspended.contains(seat) && self.held(id) >= frame).then_some(id.1)
-        }))
+        })
     }
 
     /// Whether it would let `terms` go on after `frame`.
     pub fn accepts_resumption(&self, frame: Frame, terms: &Terms) -> bool {
         let (roll, ready) = (self.history.roll(), self.returning(frame + 1));
         (roll.stands_still() && roll.frame() == frame)
-            && (roll.active() | terms.0.present()).len() >= roll.quorum()
-            && terms.iter().all(|(seat, term)| ready.0[seat] == Some(term))
+            && (roll.active() | terms.seats()).len() >= roll.quorum()
+            && terms.iter().all(|(seat, term)| ready.of(seat) == Some(term))
     }
 
     /// The seats that it is stuck for want of, and then all others that have fallen silent.

@@ -119,7 +119,7 @@ impl Dice {
         let expired = some();
         let term = |seat| self.rng.u8(..=world.lineup.latest(seat).unwrap_or(0));
         let terms = PerSeat::from_fn(term);
-        let ready = Terms(PerSeat::from_fn(|seat| vouched.contains(seat).then_some(terms[seat])));
+        let ready = Terms::from_fn(|seat| vouched.contains(seat).then_some(terms[seat]));
         let stance = if self.rng.u32(..40) == 0 { Stance::Leaving } else { Stance::Racing };
         let (deadlines, state) = (self.deadlines(long), Bytes([self.rng.u8(..); 4]));
         let extra_delay = self.rng.u8(..8).saturating_sub(5);

@@ -166,7 +166,7 @@ impl Log {
                 Some(&Ruling::Strike { after, out }) if out.contains(seat) => {
                     (since, amended) = (Some(height + 1), Some(after + 1));
                 }
-                Some(&Ruling::Resume { frame, terms }) if terms.0[seat].is_some() => {
+                Some(&Ruling::Resume { frame, terms }) if terms.of(seat).is_some() => {
                     (since, amended) = (None, Some(frame + 1));
                 }
                 _ => {}

@@ -18,6 +18,24 @@ pub struct Cell {
     pub mark: Mark,
 }
 
+impl Cell {
+    /// The default, for a constant.
+    pub const BLANK: Cell = Cell {
+        value: 0,
+        mark: Mark {
+            deadlines: Deadlines(Bytes([0; _])),
+            lacked: Seats::NONE,
+            blamed: Seats::NONE,
+            unheard: Seats::NONE,
+            expired: Seats::NONE,
+            ready: Terms { seats: Seats::NONE, terms: PerSeat([0; _]) },
+            stance: Stance::Racing,
+            state: Bytes([0; _]),
+            extra_delay: 0,
+        },
+    };
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mark {
     /// How many frames it waits for each seat's input before it gives a verdict.
@@ -104,18 +122,42 @@ impl Deadlines {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 #[serde(from = "Vec<(Seat, Term)>", into = "Vec<(Seat, Term)>")]
-pub struct Terms(pub PerSeat<Option<Term>>);
+pub struct Terms {
+    seats: Seats,
+    /// Zero for any other seat. Options would take twice the room, and a peer keeps thousands of marks.
+    terms: PerSeat<Term>,
+}
 
 impl Terms {
+    pub fn from_fn(mut term: impl FnMut(Seat) -> Option<Term>) -> Terms {
+        let mut terms = Terms::default();
+        Seats::ALL.iter().for_each(|seat| terms.set(seat, term(seat)));
+        terms
+    }
+
+    pub fn of(&self, seat: Seat) -> Option<Term> {
+        self.seats.contains(seat).then(|| self.terms[seat])
+    }
+
+    pub fn set(&mut self, seat: Seat, term: Option<Term>) {
+        self.seats = if term.is_some() { self.seats.with(seat) } else { self.seats.without(seat) };
+        self.terms[seat] = term.unwrap_or(0);
+    }
+
+    /// Those that have one.
+    pub fn seats(&self) -> Seats {
+        self.seats
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Seat, Term)> {
-        self.0.iter().filter_map(|(seat, term)| Some((seat, (*term)?)))
+        self.seats.iter().map(|seat| (seat, self.terms[seat]))
     }
 }
 
 impl From<Vec<(Seat, Term)>> for Terms {
     fn from(list: Vec<(Seat, Term)>) -> Terms {
         let mut terms = Terms::default();
-        list.into_iter().for_each(|(seat, term)| terms.0[seat] = Some(term));
+        list.into_iter().for_each(|(seat, term)| terms.set(seat, Some(term)));
         terms
     }
 }

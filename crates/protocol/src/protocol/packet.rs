@@ -187,7 +187,7 @@ pub struct Legacy {
 impl Report {
     /// The term of `seat` that the sender follows.
     pub fn term(&self, seat: Seat) -> Term {
-        self.terms.0[seat].unwrap_or(0)
+        self.terms.of(seat).unwrap_or(0)
     }
 
     /// The last frame that the sender has decided, unless it has stopped for a strike.

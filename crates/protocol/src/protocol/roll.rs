@@ -6,6 +6,7 @@
 
 mod budget;
 pub mod history;
+mod places;
 #[cfg(test)]
 mod tests;
 pub mod verdict;
@@ -20,6 +21,7 @@ use crate::protocol::{FIRST_FRAME, FrameInputs};
 use crate::{Bytes, Change, FRAMES_PER_SECOND, Frame, MAX_SEATS, PerSeat, Seat, Seats, Why};
 pub use budget::BLAME;
 use budget::Budgets;
+use places::Places;
 
 /// A running hash of every cell that has counted.
 pub type Digest = Bytes<16>;
@@ -106,36 +108,46 @@ struct Place {
 }
 
 /// That of a seat which the race doesn't have.
-impl Default for Place {
-    fn default() -> Place {
-        Place {
-            state: SeatState::Removed,
-            last: Cell::default(),
-            counted: FIRST_FRAME - 2,
-            arrears: 0,
-            unheard: 0,
-            differed: false,
-            struck: [FIRST_FRAME - 1; 2],
-            returned: FIRST_FRAME - VOUCHING,
-            returns_in_vain: 0,
-            left: None,
-        }
-    }
-}
+const VACANT: Place = Place {
+    state: SeatState::Removed,
+    last: Cell::BLANK,
+    counted: Frame(FIRST_FRAME.0 - 2),
+    arrears: 0,
+    unheard: 0,
+    differed: false,
+    struck: [Frame(FIRST_FRAME.0 - 1); 2],
+    returned: Frame(FIRST_FRAME.0 - VOUCHING),
+    returns_in_vain: 0,
+    left: None,
+};
 
 /// The roll as a frame leaves it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roll {
     frame: Frame,
     digest: Digest,
     /// The seats that were active in that frame.
     played: Seats,
-    places: PerSeat<Place>,
+    places: Places,
     /// They seldom change, so the rolls of many frames share them.
     #[serde(serialize_with = "Budgets::serialize", deserialize_with = "shared")]
     budgets: Arc<Budgets>,
     #[serde(skip)]
     muster: Muster,
+}
+
+impl Clone for Roll {
+    fn clone(&self) -> Roll {
+        Roll { places: self.places.clone(), budgets: self.budgets.clone(), ..*self }
+    }
+
+    /// It allocates nothing, since every frame takes a copy.
+    fn clone_from(&mut self, from: &Roll) {
+        let Roll { frame, digest, played, places, budgets, muster } = from;
+        (self.frame, self.digest, self.played, self.muster) = (*frame, *digest, *played, *muster);
+        self.places.clone_from(places);
+        self.budgets.clone_from(budgets);
+    }
 }
 
 fn shared<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Arc<Budgets>, D::Error> {
@@ -160,13 +172,13 @@ impl Roll {
                 (true, false) => SeatState::Suspended { since: FIRST_FRAME },
             },
             counted: FIRST_FRAME - if present.contains(seat) { 1 } else { 2 },
-            ..Place::default()
+            ..VACANT
         };
         let mut roll = Roll {
             frame: FIRST_FRAME - 1,
             digest: Digest::default(),
             played: seats & present,
-            places: PerSeat::from_fn(place),
+            places: Places::new(seats, place),
             budgets: Arc::default(),
             muster: Muster::default(),
         };
@@ -477,7 +489,7 @@ impl Roll {
     fn vouched_term(&self, seat: Seat) -> Option<Term> {
         let Place { returned, returns_in_vain, .. } = self.places[seat];
         let (played, liars) = (self.played.len(), minority(self.members().len()));
-        let named = |by: Seat| self.places[by].last.mark.ready.0[seat];
+        let named = |by: Seat| self.places[by].last.mark.ready.of(seat);
         let is_believed = |&term: &Term| {
             let vouching = self.played.filter(|by| named(by) == Some(term)).len();
             let doublings = if vouching > liars { 0 } else { returns_in_vain.min(4) };

@@ -122,7 +122,7 @@ fn a_run_has_one_mark_for_each_of_its_frames() {
 #[test]
 fn a_proof_of_the_two_bulkiest_claims_fits_a_packet() {
     let field = Field::after(&[]);
-    let mark = Mark { ready: Terms(PerSeat([Some(Term::MAX); _])), ..prompt() };
+    let mark = Mark { ready: Terms::from_fn(|_| Some(Term::MAX)), ..prompt() };
     let sizes = (1..=64).flat_map(|spans| (1..=64).map(move |marks| (spans, marks)));
     for (spans, marks) in sizes.filter(|&(spans, marks)| Run::has_room_for(spans, marks)) {
         let mut claim = field.claim(1, 1 << 29, &vec![(u64::MAX, 1); spans]);

@@ -63,8 +63,8 @@ fn frame(coder: &mut impl Coder, frame: Frame) -> Option<Frame> {
 
 fn terms(coder: &mut impl Coder, terms: Terms) -> Option<Terms> {
     let mut coded = Terms::default();
-    for seat in seats(coder, terms.iter().map(|(seat, _)| seat).collect())? {
-        coded.0[seat] = Some(coder.number(1, terms.0[seat].unwrap_or(0))?);
+    for seat in seats(coder, terms.seats())? {
+        coded.set(seat, Some(coder.number(1, terms.of(seat).unwrap_or(0))?));
     }
     Some(coded)
 }

@@ -193,7 +193,7 @@ fn a_link_prolongs_a_claim_that_came_by_another_link_of_the_same_frame() {
 fn the_longest_of_each_part_can_be_sent_with_all_the_seats_of_the_wire() {
     use crate::protocol::ruling::MOST_RECORDED;
     let (last, frame, signature) = (seat(MAX_SEATS - 1), Frame(i32::MIN), Bytes([1; 64]));
-    let terms = Terms(PerSeat([Some(255); _]));
+    let terms = Terms::from_fn(|_| Some(255));
     let [lacked, blamed, unheard, expired] = [Seats::ALL; 4];
     let value = Mark { lacked, blamed, unheard, expired, ready: terms, ..Mark::default() };
     let mut claim = Field::after(&[]).claim(1, 10, &[(1, 9)]);
@@ -253,7 +253,8 @@ fn every_seat_can_send_and_be_named() {
         );
         let mut claim = Field::after(&[]).claim(1, 10, &[(1, 9)]);
         let mark = &mut claim.run.body.marks[0].value;
-        (claim.run.seat, mark.lacked, mark.ready.0[from]) = (from, from.into(), Some(1));
+        (claim.run.seat, mark.lacked) = (from, from.into());
+        mark.ready.set(from, Some(1));
         mark.deadlines.set(from, 7);
         let held = Held::new(&PerSeat::from_fn(|it| Frame(if it == from { 5 } else { 9 })));
         let report =

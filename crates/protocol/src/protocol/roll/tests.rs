@@ -68,7 +68,7 @@ impl Race {
 }
 
 fn ready(of: usize, term: Term) -> impl Fn(&mut Mark) {
-    move |mark| mark.ready.0[seat(of)] = Some(term)
+    move |mark| mark.ready.set(seat(of), Some(term))
 }
 
 fn unheard(of: &str) -> impl Fn(&mut Mark) {

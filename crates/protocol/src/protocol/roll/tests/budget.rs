@@ -88,7 +88,7 @@ fn nobody_sits_out_when_everyone_waits_for_everyone() {
 fn a_mark_that_stays_the_same_blames_once_even_across_a_suspension() {
     let mut race = Race::full();
     race.say("01234", |mark| mark.blamed = seats("7")).run(9).drop("012", MOST_DROPS);
-    race.say("3456", |mark| mark.ready = Terms(PerSeat([Some(0); _]))).run(9);
+    race.say("3456", |mark| mark.ready = Terms::from_fn(|_| Some(0))).run(9);
     assert_eq!((race.roll.active(), race.roll.charged()[seat(7)]), (Seats::ALL, BLAME as u32));
     assert_eq!(race.blame("34", "7").run(1).roll.charged()[seat(7)], BLAME as u32);
 }
@@ -115,7 +115,7 @@ fn a_removed_seat_is_charged_nothing_more() {
 fn a_seat_that_had_to_be_resumed_sits_out_no_longer() {
     let mut race = Race::of("012367");
     race.blame("01236", "7").frames_until(false);
-    let both = Terms(PerSeat::from_fn(|it| seats("67").contains(it).then_some(0)));
+    let both = Terms::from_fn(|it| seats("67").contains(it).then_some(0));
     race.roll.amend(Amendment::Strike(seats("6")), &mut race.decisions);
     race.roll.amend(Amendment::Resume(both), &mut race.decisions);
     assert_eq!(race.blame("01236", "").run(9).roll.active(), seats("012367"));

@@ -18,7 +18,7 @@ impl Stand {
     fn step(&mut self, beats: i32, silent: &str) {
         let mut cell = Cell::default();
         cell.mark.deadlines.set(seat(7), 9);
-        cell.mark.ready.0[seat(7)] = Some(0).filter(|_| silent.is_empty());
+        cell.mark.ready.set(seat(7), Some(0).filter(|_| silent.is_empty()));
         for _ in 0..beats {
             self.pass(1, silent);
             while self.roll.frame() < self.due - 9 {
@@ -46,7 +46,7 @@ impl Stand {
 
     fn vouches(&mut self, extra_delay: i32) -> bool {
         (self.returning[seat(7)], self.extra_delays[seat(7)]) = (Some(0), extra_delay);
-        self.pass(200, "").pop().unwrap().ready.0[seat(7)].is_some()
+        self.pass(200, "").pop().unwrap().ready.of(seat(7)).is_some()
     }
 }
 
@@ -111,7 +111,7 @@ fn after_four_gaps_running_a_seat_must_keep_in_time_for_longer_to_come_back() {
         }
         stand.drop_out();
         stand.returning[seat(7)] = Some(0);
-        stand.pass(99, "").iter().take_while(|mark| mark.ready.0[seat(7)].is_none()).count() + 1
+        stand.pass(99, "").iter().take_while(|mark| mark.ready.of(seat(7)).is_none()).count() + 1
     };
     assert_eq!([(4, 90), (3, 90), (4, 200)].map(beats_to_prove), [80, 6, 6]);
 }
