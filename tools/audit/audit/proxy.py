@@ -31,10 +31,10 @@ def others(fault, seats):
 
 
 class Proxy:
-    def __init__(self, scenario, rng, binding, seeds):
-        self.network, self.rng, self.binding, self.seeds = scenario["network"], rng, binding, seeds
+    def __init__(self, scenario, rng, seeds):
+        self.network, self.rng, self.seeds = scenario["network"], rng, seeds
         self.seats = range(len(seeds))
-        self.keys = {link: binding.link_key(seeds[link[0]], *link) for link in permutations(self.seats, 2)}
+        self.binding, self.keys = None, {}  # known once the roster has its lives
         # Only a line that the scenario describes has a limit.
         usual = {"uplink_kbit": self.network.get("uplink_kbit", 1000)}
         own = {table["seat"]: usual | table for table in scenario.get("seat", [])}
@@ -64,6 +64,10 @@ class Proxy:
             end.setblocking(False)
             self.links[end.fileno()] = link
             self.poll.register(end, select.EPOLLIN)
+
+    def bind(self, binding):
+        self.binding = binding
+        self.keys = {link: binding.link_key(self.seeds[link[0]], *link) for link in self.sockets}
 
     def close(self):
         for end in [self.poll, *self.sockets.values()]:

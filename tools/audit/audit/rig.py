@@ -65,7 +65,7 @@ class Rig:
         self.own = scenario.get("rig", {})  # what no scenario can say
         (folder / "scenario.toml").write_text(draw.toml({key: it for key, it in scenario.items() if key != "rig"}))
         (folder / "rig.json").write_text(json.dumps(self.own))
-        self.proxy = Proxy(scenario, self.rng, Binding(self.roster), self.seeds)
+        self.proxy = Proxy(scenario, self.rng, self.seeds)
         steady = [seat for seat in self.seats if not any(seat in fault["seats"] for fault in self.faults)]
         self.filling, self.copiers, self.tempers = self.own.get("filling", []), [], set()
         self.straced = [seat for seat in steady if seat not in self.filling][:1] if can_strace() else []
@@ -111,7 +111,7 @@ class Rig:
             self.waiting[seat] = self.spawn(seat)
         self.roster["first_lives"] = [self.announced_life(seat) for seat in self.seats]
         (self.folder / "roster.json").write_text(json.dumps(self.roster))
-        self.proxy.binding = Binding(self.roster)
+        self.proxy.bind(Binding(self.roster))
 
     def announced_life(self, seat):
         while not (entry := re.match(r"\w+\+(\w+)\n", (self.folder / f"output-{seat}").read_text())):
