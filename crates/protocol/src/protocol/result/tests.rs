@@ -177,7 +177,7 @@ fn details_that_no_race_can_have_do_not_pass_though_a_quorum_signed_them() {
 }
 
 #[test]
-fn the_ruling_with_the_most_details_fits_a_datagram() {
+fn the_ruling_with_the_most_details_fits_a_packet() {
     let (tied, payload) = (seats("0"), vec![255; Details::MAX_PAYLOAD]);
     let Ruling::End(outcome, _) = finished(&[7, 6, 5, 4, 3, 2, 1, 0]) else { unreachable!() };
     let (charged, standings) = (PerSeat([u32::MAX; _]), [Some(seat(7)); _]);

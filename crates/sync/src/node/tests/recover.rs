@@ -425,7 +425,7 @@ fn an_outvoted_peer_repairs_though_some_seats_never_vote() {
 #[test]
 fn pieces_are_asked_of_a_peer_that_is_in_touch_and_needs_no_snapshot_itself() {
     let mut rig = Rig::restarted();
-    rig.offer("1", Some(&snapshot(120, 99))).pass(ms(500)).recover();
+    rig.offer("1", Some(&snapshot(120, 9))).pass(ms(500)).recover();
     rig.report("2", |its| its.need = Need::Snapshot).report("3", |_| {});
     let mut sent = rig.line(ROOMY).sends();
     sent.retain(|(_, parts)| matches!(parts[0], Part::Ask(..)));
@@ -438,7 +438,7 @@ fn pieces_are_asked_of_a_peer_that_is_in_touch_and_needs_no_snapshot_itself() {
 #[test]
 fn a_server_of_a_false_piece_is_no_longer_told_that_a_snapshot_is_needed() {
     let mut rig = Rig::restarted();
-    rig.offer("12", Some(&snapshot(120, 99))).recover();
+    rig.offer("12", Some(&snapshot(120, 9))).recover();
     rig.send(1, Part::Piece(Frame(120), PieceId { level: 0, index: 0 }, vec![0]));
     assert_eq!(rig.offer("2", Some(&snapshot(240, 99))).fetching(), Some(240));
     let sent = rig.line(ROOMY).sends();
