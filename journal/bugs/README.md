@@ -27,7 +27,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W16. A player who crossed the line and then left was ranked last](W16-crossed-while-out-and-left.md) | fixed | Its process stays until then, or until the race ends |
 | [W17. One of two ran the race at 13 times its speed, and won](W17-a-duel-is-rushed.md) | fixed | A duel no longer makes up for a pause or an outage, and runs slow beyond 133 ms |
 | [W18. `replay` confirmed a win for a seat that had crashed at 1 s](W18-replay-confirms-false-finishers.md) | fixed | None |
-| [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed, but for a second launch while the seat is out, or in a blip | If the new process dies too, waking the old one no longer helps: the player has to launch a third |
+| [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed, but for a second launch on another machine, or beside a frozen game | If the new process dies too, waking the old one no longer helps: the player has to launch a third |
 | [W20. A player who quit while it was out kept its place, and could win](W20-quit-while-out.md) | fixed | Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum |
 | [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel, and a fault that lasts | A player who is left alone simulates each frame twice, and so do two of three while the third is away |
 | [W25. The votes of removed seats could hide from a seat that it was misled](W25-removed-seats-vouch-for-inputs.md) | fixed | None seen |

@@ -1,6 +1,6 @@
 # W19. A process that had been replaced took the seat back
 
-**State:** fixed, but for a second launch while the seat is out, or in a blip. **Found by:** a tester, and a review.
+**State:** fixed, but for a second launch on another machine, or beside a frozen game, while the seat is out or in a blip. **Found by:** a tester, and a review.
 
 ## How it showed
 A player was paused, launched again, and raced on. The old process woke. At the new one's first blip the log admitted the old one again, and closing that ranked the player last.
@@ -13,6 +13,8 @@ A process that has had a term never asks again. It ends with `Obstacle::Replaced
 
 That still took a request which had just come for one which had just been made. A liar could hold back that of a second launch, long closed, and end the first process with it at its next blip, or at any time as a round's leader.
 Now every voter needs a sign of life that can't be held back. It hears that life in place of the stream, or more voters do than can be liars. Or else the new process has signed a `Presence` with a log in which its seat is already out, and the seat has not raced since.
+
+On one machine a second launch is now [kept out by a lock](../seat-lock.md) before it sends anything. These rules hold wherever that does not.
 
 ## Tests
 `a_process_that_was_replaced_ends_and_does_not_ask_for_the_seat_back` and `the_request_of_a_process_that_has_died_since_puts_no_live_one_out` in `crates/sync/src/node/tests/ending.rs`.

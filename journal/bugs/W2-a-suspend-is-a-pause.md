@@ -14,6 +14,17 @@ A process that knows that it was stopped does not time out a seat that may have 
 
 `crates/net/src/clock.rs` reads the clock that counts suspends, less the time that the machine had slept before the process began.
 
+Every native program and binding gives its session that one clock: `Player`, and so C, C#, Bevy, iroh and WebRTC, and `peer`. By their makers' manuals it counts a sleep on the other systems too.
+
+| system | what `now` reads | counts a sleep | Rust's `Instant` does |
+|---|---|---|---|
+| Linux, Android | `CLOCK_BOOTTIME` | yes | no |
+| macOS, iOS | `CLOCK_MONOTONIC` | yes | no |
+| Windows | the performance counter, through `Instant` | yes | yes |
+
+The uses of `Instant` that are left time disks, redials and the screen, and no rule of a race. What did leave a sleep out was the interface: `Time` asked only for a monotonic clock,
+and whoever drove a `Session` by `Instant` had this bug. It now says what is needed. To take a jump of the wall clock for a sleep would also cover other systems and paused virtual machines, but each correction of that clock would then count as a pause, so it was not built.
+
 ## Tests
 
 `a_peers_clock_counts_the_suspends_that_it_lives_through_and_no_earlier_one` in `crates/cli/tests/commands/system_calls.rs`, which feigns the suspend. It fails on the last release.

@@ -27,7 +27,7 @@ The W2 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their 
 So is `a_liar_holds_a_lobby_with_no_more_than_one_life`.
 
 ## Cost
-Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as a minute. A seat that really dies in a standstill of 42 s or more costs the rest their result
+Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute is refused. A seat that really dies in a standstill of 42 s or more costs the rest their result
 ([X7](X-no-fix.md)), and so can one that dies near a long jump of several clocks. While such a seat is missing, a record of abandonment has older standings than its signer has seen certified, or none, which is less than P32 promised. The wire changes.
 
 Since only racing clears a seat, a record can also lack standings from *before* the standstill. A peer judges a certificate when it comes. If that is after a long wait, it leaves out one in which any member was out,

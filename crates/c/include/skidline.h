@@ -45,6 +45,8 @@ typedef enum {
   SKIDLINE_CODE_BROKEN,
   // The roster names another build of the game, or another version of the protocol. Show the error.
   SKIDLINE_CODE_OTHER_BUILD,
+  // Another process on this machine is racing in this seat. Nothing has been sent. Show the error.
+  SKIDLINE_CODE_SEAT_TAKEN,
 } SkidlineCode;
 
 // What happened. Later versions may add kinds.
@@ -215,7 +217,7 @@ typedef struct {
   uint32_t rejoin_window_ms;
   // How long to wait for every seat before starting without some.
   uint32_t lobby_wait_ms;
-  // How long to go on without a quorum before giving up.
+  // How long to go on without a quorum before giving up. From a minute to a day.
   uint32_t quorum_wait_ms;
   // The most that this peer may upload. At least 100.
   uint32_t uplink_kbit;

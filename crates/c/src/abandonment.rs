@@ -78,7 +78,7 @@ pub unsafe extern "C" fn skidline_verify_abandonment(
     let verify = || {
         let (file, roster) =
             unsafe { (path(record_path, "record_path")?, read_roster(roster_path)?) };
-        let json = std::fs::read_to_string(file)
+        let json = skidline_net::read_text(file)
             .map_err(|error| Code::Io.of(format_args!("record {}: {error}", file.display())))?;
         let record =
             Abandonment::from_json(&json).map_err(|it| Code::unread(it.unreadable()).of(it))?;

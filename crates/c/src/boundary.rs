@@ -27,6 +27,8 @@ pub enum Code {
     Broken,
     /// The roster names another build of the game, or another version of the protocol. Show the error.
     OtherBuild,
+    /// Another process on this machine is racing in this seat. Nothing has been sent. Show the error.
+    SeatTaken,
 }
 
 pub struct Failure(pub Code, pub String);

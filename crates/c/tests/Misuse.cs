@@ -67,6 +67,12 @@ static class Misuse
 
     static void Check(Func<int, byte> count) => Race.CheckDeterminism(new Counter { Count = count }, 9, (frame, seat) => 0);
 
+    static void WriteRoster(string keys)
+    {
+        var lives = $"\"{Race.DrawLife()}\", \"{Race.DrawLife()}\"";
+        File.WriteAllText("roster.json", $"{{\"race\": \"misuse\", \"keys\": [{keys}], \"first_lives\": [{lives}]}}");
+    }
+
     // The other duellist can record a removal only with the leaver's vote.
     static void DisposingLeavesPolitely()
     {
@@ -99,8 +105,7 @@ static class Misuse
         Expect(Mistake(0, 9).StartsWith("seat 9 is not in this race"));
 
         var keys = $"\"{Race.CreateKey("zürich.key")}\", \"{Race.CreateKey("other.key")}\"";
-        var lives = $"\"{Race.DrawLife()}\", \"{Race.DrawLife()}\"";
-        File.WriteAllText("roster.json", $"{{\"race\": \"misuse\", \"keys\": [{keys}], \"first_lives\": [{lives}]}}");
+        WriteRoster(keys);
         var options = new Options { KeyPath = "zürich.key", RosterPath = "roster.json", DataPath = "data" };
         Expect(Throws<SkidlineException>(() => new Peer(new Counter(), options)).Message.Contains("no address"));
         foreach (var oneThread in new[] { false, true })
@@ -123,6 +128,7 @@ static class Misuse
         disposed.Dispose();
         disposed.Dispose();
         Expect(Throws<SkidlineException>(() => disposed.Refresh(0)).Code == Code.BadHandle);
+        WriteRoster(keys); // the first lives of the last one are spent
         DisposingLeavesPolitely();
     }
 }

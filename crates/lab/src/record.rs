@@ -135,9 +135,9 @@ impl Record {
     /// Reads one race's folder. Only the roster must be there.
     pub fn read(folder: &Path) -> Result<Record, BadFile> {
         let roster_path = folder.join(ROSTER_FILE);
-        let roster = read_file(&roster_path, |bytes| serde_json::from_slice::<Roster>(&bytes))?
+        let roster = read_text(&roster_path, |text| serde_json::from_str::<Roster>(&text))?
             .ok_or_else(|| BadFile::new(&roster_path, "no such file"))?;
-        let scenario = read_file(&folder.join(SCENARIO_FILE), String::from_utf8)?;
+        let scenario = read_text(&folder.join(SCENARIO_FILE), Ok::<_, Infallible>)?;
         let mut record = Record::new(roster, scenario);
         record.played = folder.join(PLAYED_FILE).exists();
         record.faults = read_file(&folder.join(FAULTS_FILE), parse_lines)?.unwrap_or_default();
@@ -147,12 +147,12 @@ impl Record {
         let (mut abandonments, mut replays) = (PerSeat::default(), PerSeat::default());
         for seat in record.roster.seats() {
             abandonments[seat] =
-                read_file(&folder.join(abandonment_file(seat)), |it| readable(it, unread_record))?;
+                read_text(&folder.join(abandonment_file(seat)), |it| readable(it, unread_record))?;
             let trace = read_file(&folder.join(trace_file(seat)), |bytes| trace::parse(&bytes))?;
             record.traces[seat] = trace.unwrap_or_default();
             record.results[seat] =
-                read_file(&folder.join(result_file(seat)), |it| readable(it, unread_result))?;
-            record.proofs[seat] = read_file(&folder.join(proof_file(seat)), String::from_utf8)?;
+                read_text(&folder.join(result_file(seat)), |it| readable(it, unread_result))?;
+            record.proofs[seat] = read_text(&folder.join(proof_file(seat)), Ok::<_, Infallible>)?;
             let replay = read_file(&folder.join(replay_file(seat)), Ok::<_, Infallible>)?;
             replays[seat] = replay.unwrap_or_default();
         }
@@ -248,12 +248,17 @@ fn read_file<T, E: Display>(
     }
 }
 
+/// The same, for a file that a person may have saved.
+fn read_text<T, E: Display>(
+    path: &Path,
+    parse: impl FnOnce(String) -> Result<T, E>,
+) -> Result<Option<T>, BadFile> {
+    let text = read_file(path, |bytes| skidline_net::decode_text(&bytes).map(String::from))?;
+    text.map(parse).transpose().map_err(|error| BadFile::new(path, error))
+}
+
 /// A file of a version that can't be read is a bad file, and no broken promise.
-fn readable(
-    bytes: Vec<u8>,
-    unread: fn(&str) -> Option<UnreadableVersion>,
-) -> Result<String, String> {
-    let text = String::from_utf8(bytes).map_err(|error| error.to_string())?;
+fn readable(text: String, unread: fn(&str) -> Option<UnreadableVersion>) -> Result<String, String> {
     unread(&text).map_or(Ok(text), |version| Err(version.to_string()))
 }
 

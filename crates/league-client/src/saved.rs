@@ -2,9 +2,9 @@
 //!
 //! A paper is handed in as the bytes that are on the disk, so it makes no difference which version wrote it.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use std::{fs, io};
 
 use skidline_net::{DataFolder, unless_stuck, write_durably};
 use skidline_sync::{Bytes, PublicKey};
@@ -97,7 +97,7 @@ fn read(path: &Path) -> io::Result<Vec<u8>> {
     let path = path.to_owned();
     // A device or a pipe in a file's place may have no end.
     unless_stuck(DISK_PATIENCE, move || match path.metadata()?.is_file() {
-        true => fs::read(path),
+        true => skidline_net::read_text(&path).map(String::into_bytes),
         false => Err(io::Error::other("it is no plain file")),
     })
 }

@@ -30,7 +30,7 @@ fn write_with(options: OpenOptions, path: &Path, bytes: &[u8]) -> io::Result<()>
 /// or anything else, that is kept beside it as `NAME.earlier-N`.
 pub fn save_result(path: &Path, result: &RaceResult) -> io::Result<()> {
     keep_earlier(path, |found| {
-        let found = RaceResult::from_json(&String::from_utf8_lossy(found));
+        let found = RaceResult::from_json(&crate::decode_text(found).unwrap_or_default());
         !found.is_ok_and(|it| it.statement == result.statement)
     })?;
     write_durably(path, result.to_json().as_bytes())

@@ -6,7 +6,7 @@ use std::net::UdpSocket;
 
 use skidline_sync::{Config, Game, SecretKey, Setup, SetupError, Statement};
 
-use crate::{DataFolder, FileError, Player, RosterFile, Threads, Udp, with_own_life};
+use crate::{DataFolder, FileError, Player, RosterFile, SeatTaken, Threads, Udp, with_own_life};
 
 /// Why [`Player::join`] gave no player.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +19,9 @@ pub enum JoinError {
     /// The data folder has a result that may be this race's, of a version that this program can't read.
     #[error(transparent)]
     UnreadableResult(#[from] FileError),
+    /// This is a second launch, and the first is still racing. Nothing has been sent.
+    #[error(transparent)]
+    SeatTaken(#[from] SeatTaken),
     /// The key or the settings are wrong, the roster has no first lives, or the race is for another build.
     #[error(transparent)]
     Setup(#[from] SetupError),
@@ -35,6 +38,7 @@ impl<G: Game> Player<G> {
     ///
     /// It helps to start the race only if the roster names a life that this process has
     /// [drawn](crate::draw_first_life), and only the first time. So no restart can run the race again.
+    /// If another process on this machine has the seat, it waits up to 3 s to see whether that is frozen, and otherwise gives way.
     pub fn join(
         game: G,
         config: Config,

@@ -1,14 +1,13 @@
 //! `roster.json`: who is in a race, and where to look for them.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use skidline_sync::{PerSeat, Roster, Seat};
 
-use crate::{FileError, Route, write_durably};
+use crate::{FileError, Route, read_text, write_durably};
 
 /// A roster, and where its seats can be reached at first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,8 +23,8 @@ pub struct RosterFile {
 impl RosterFile {
     /// Reads it from JSON.
     pub fn read(path: &Path) -> Result<RosterFile, FileError> {
-        let bytes = fs::read(path).map_err(FileError::about("roster", path))?;
-        serde_json::from_slice(&bytes).map_err(FileError::about("roster", path))
+        let text = read_text(path).map_err(FileError::about("roster", path))?;
+        serde_json::from_str(&text).map_err(FileError::about("roster", path))
     }
 
     /// Writes it as JSON, all at once: a peer may be waiting for the file.

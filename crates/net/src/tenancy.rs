@@ -13,13 +13,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use skidline_sync::{Abandonment, Divergence, LateProof, RaceResult, Replay, Roster};
+use skidline_sync::{Abandonment, Divergence, LateProof, RaceResult, Replay, Roster, Rulings};
 
-use crate::DataFolder;
-use crate::data_folder::{ABANDONMENT, DIVERGED, Owner, PROOF, REPLAY, RESULT, read_plain_file};
+use crate::data_folder::{
+    ABANDONMENT, DIVERGED, Owner, PROOF, REPLAY, RESULT, RULINGS, read_plain_file,
+};
 use crate::durable::{
     own_partial, sync_folder, sync_found, sync_name, write_durably, write_synced,
 };
+use crate::{DataFolder, decode_text};
 
 /// How often a write begins again because the folder changed hands under it.
 const TRIES: usize = 8;
@@ -60,7 +62,7 @@ impl Tenancy {
             // If it has an owner again, that came while this process was stopped, and so later.
             owner = self.folder.owner()?;
             if owner.is_none() {
-                claim(self.folder.clone(), &own)?;
+                claim(self.folder.clone(), &self.roster)?;
                 self.remove_partials()?;
                 owner = Some(own.clone());
             }
@@ -68,7 +70,7 @@ impl Tenancy {
         *has_had_it = true;
         match owner.as_ref() == Some(&own) {
             true => Ok(self.folder.clone()),
-            false => earlier().map_or_else(|| claim(self.make_earlier()?, &own), Ok),
+            false => earlier().map_or_else(|| claim(self.make_earlier()?, &self.roster), Ok),
         }
     }
 
@@ -106,6 +108,10 @@ impl Tenancy {
                 _ => Found::MoveAside,
             }
         })
+    }
+
+    pub fn save_rulings(&self, rulings: &Rulings) -> io::Result<()> {
+        self.store(DataFolder::rulings_path, &serde_json::to_vec(rulings)?, |_| Found::Replace)
     }
 
     pub fn save_divergence(&self, divergence: &Divergence) -> io::Result<()> {
@@ -159,7 +165,7 @@ impl Tenancy {
                     rivals.filter(|it| *it != partial && it.file_prefix() == path.file_prefix());
                 rivals.try_for_each(|it| unless_gone(fs::remove_file(it)))?;
             }
-            match read_unless_empty(&path)?.map(|it| judge(&String::from_utf8_lossy(&it))) {
+            match read_unless_empty(&path)?.map(|it| judge(&decode_text(&it).unwrap_or_default())) {
                 Some(Found::Keep) => {
                     return unless_gone(fs::remove_file(partial)).and_then(|()| sync_found(&path));
                 }
@@ -238,19 +244,20 @@ fn files(folder: &DataFolder, has_name: fn(&str) -> bool) -> io::Result<Vec<Path
 
 fn is_of_a_race(name: &str) -> bool {
     // A league's receipt goes with the paper that it is for.
-    [RESULT, ABANDONMENT, PROOF, REPLAY].contains(&name)
+    [RESULT, ABANDONMENT, PROOF, REPLAY, RULINGS].contains(&name)
         || name.ends_with(".receipt.json")
         || name.starts_with(DIVERGED) && !is_partial(name)
 }
 
 fn is_partial(name: &str) -> bool {
     name.ends_with(".partial")
-        && [RESULT, ABANDONMENT, PROOF, DIVERGED].iter().any(|it| name.starts_with(it))
+        && [RESULT, ABANDONMENT, PROOF, RULINGS, DIVERGED].iter().any(|it| name.starts_with(it))
 }
 
-fn claim(folder: DataFolder, owner: &Owner) -> io::Result<DataFolder> {
-    let json = serde_json::to_string(owner)? + "\n";
-    write_durably(&folder.owner_path(), json.as_bytes()).map(|()| folder)
+fn claim(folder: DataFolder, roster: &Roster) -> io::Result<DataFolder> {
+    let mut json = serde_json::to_value(roster)?;
+    json["tag"] = Owner::of(roster).tag.into();
+    write_durably(&folder.owner_path(), format!("{json}\n").as_bytes()).map(|()| folder)
 }
 
 /// Moves `file`, unless someone else has, or its writer has put a later one in `folder` already.

@@ -181,3 +181,28 @@ fn a_restarted_player_passes_on_the_result_that_it_saved() {
     });
     assert!(straggler.ending().unwrap().result().is_some());
 }
+
+#[test]
+fn a_second_launch_gives_way_to_a_game_that_runs_and_not_to_one_that_is_frozen() {
+    let (folder, key) = (tempfile::tempdir().unwrap(), fresh_key());
+    let (keys, lives) =
+        ([key.public(), fresh_key().public()], [draw_first_life(), draw_first_life()]);
+    let roster =
+        RosterFile { roster: Roster::new("blink", &keys, &lives).unwrap(), addresses: vec![] };
+    let join = |data: &str| {
+        let data = DataFolder::new(folder.path().join(data));
+        Player::join(Blink, Config::default(), key.clone(), &roster, socket(), data)
+    };
+    let mut first = join("first").unwrap();
+    std::thread::scope(|scope| {
+        let second = scope.spawn(|| join("second").map(Player::abandon));
+        while !second.is_finished() {
+            first.refresh(false).unwrap();
+            std::thread::sleep(Duration::from_millis(8));
+        }
+        assert!(matches!(second.join().unwrap(), Err(JoinError::SeatTaken(_))));
+    });
+    // Its thread that talks runs on.
+    join("third").unwrap().abandon();
+    first.abandon();
+}

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use skidline_kart::Bot;
 use skidline_lobby::{Card, LOBBY_WAIT};
-use skidline_net::{DataFolder, JoinError, Player, Saved, Spool, Threads, now};
+use skidline_net::{
+    DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, fresh_life, now,
+};
 use skidline_sync::{Config, Life, PROTOCOL_VERSION, Roster, SecretKey, Setup};
 use skidline_terminal::{Warnings, say, warn};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
@@ -63,6 +65,12 @@ pub fn run_heat(
         locker.close();
     }
     Ok(is_still_there)
+}
+
+/// For a restart, before it binds anything: its endpoint would take the place of one with the same key, at the relay or the introducer.
+pub fn refuse_a_second_launch(roster: &Roster, key: &SecretKey) -> Result<()> {
+    let take = |seat| SeatLock::take(roster, seat, fresh_life());
+    Ok(roster.seat_of(&key.public()).map(take).transpose().map(drop)?)
 }
 
 /// `life` is this process's own. It is the card's only if this process was in the lobby.

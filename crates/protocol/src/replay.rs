@@ -6,6 +6,7 @@
 pub mod check;
 mod merged;
 mod old;
+mod unfinished;
 pub mod writer;
 
 use serde::de::DeserializeOwned;
@@ -22,6 +23,7 @@ use crate::protocol::signing::encode;
 use crate::protocol::version::{Reader, UnreadableVersion};
 use crate::{Config, Game, Hash, PROTOCOL_VERSION, Setting};
 pub use check::{InvalidReplay, Replayed};
+pub use unfinished::{Rulings, Unfinished};
 
 /// What every peer must have the same. The start ruling carries its hash.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,8 +6,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_folders};
-use skidline_net::{FileError, RosterFile};
-use skidline_sync::{Frame, InvalidReplay, Outcome, RaceResult, Replay, Replayed, Roster};
+use skidline_net::{DataFolder, FileError, RosterFile, read_text};
+use skidline_sync::{
+    Change, Frame, InvalidReplay, Outcome, RaceResult, Replay, Replayed, Roster, Rulings,
+};
 use skidline_terminal::{say, warn};
 
 use crate::Playable;
@@ -18,7 +20,7 @@ pub struct ReplayArgs {
     /// The folder of a race or of a peer's data, or replay files. All that they hold is merged.
     #[arg(required = true, value_name = "DIR | FILE.replay")]
     paths: Vec<PathBuf>,
-    /// The roster of the race, which alone is trusted [default: roster.json beside the first replay]
+    /// The roster of the race, which alone is trusted [default: roster.json beside the first replay, or a data folder's race.json]
     #[arg(long)]
     roster: Option<PathBuf>,
     /// The result to confirm [default: a valid one beside the first replay]
@@ -42,7 +44,17 @@ pub fn replay<G: Playable>(
     // First, because the roster is sought beside them.
     let files = paths.iter().map(|path| read_replay(path)).collect::<Result<Vec<_>>>()?;
     let folder = paths[0].parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
-    let roster = RosterFile::read(&args.roster.unwrap_or(folder.join(ROSTER_FILE)))?.roster;
+    let (data, mut beside) = (DataFolder::new(folder), folder.join(ROSTER_FILE));
+    if !beside.exists() && RosterFile::read(&data.owner_path()).is_ok() {
+        beside = data.owner_path();
+    }
+    let roster = RosterFile::read(&args.roster.unwrap_or(beside))?.roster;
+    if args.result.is_none()
+        && data.rulings_path().exists()
+        && find_result(folder, &roster).is_err()
+    {
+        return without_a_result::<G>(&data.rulings_path(), &roster, &files, &paths);
+    }
     let result = args.result.map_or_else(|| find_result(folder, &roster), |it| read_result(&it))?;
 
     let race = match Replayed::check(&roster, &result, &files, G::from_rules) {
@@ -73,6 +85,37 @@ pub fn replay<G: Playable>(
         }
     }
     then(Confirmed { race, result, roster })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// For the folder of a player who was removed.
+fn without_a_result<G: Playable>(
+    path: &Path,
+    roster: &Roster,
+    files: &[Replay],
+    paths: &[PathBuf],
+) -> Result<ExitCode> {
+    let json = read_text(path).map_err(FileError::about("rulings", path))?;
+    let rulings: Rulings =
+        serde_json::from_str(&json).map_err(FileError::about("rulings", path))?;
+    let race = match rulings.run(roster, files, G::from_rules) {
+        Ok(race) => race,
+        Err(problem) => {
+            warn!("{}", complaint(&problem, paths));
+            return Ok(ExitCode::FAILURE);
+        }
+    };
+    say!(
+        "no result: the signed inputs go as far as frame {}, and lead to state {}",
+        race.last,
+        race.hash
+    );
+    for (frame, seat, _, why) in race.changes.iter().filter(|it| it.2 == Change::Remove) {
+        say!(
+            "seat {seat} is removed from frame {frame}: {}",
+            serde_json::json!(why).as_str().unwrap_or_default()
+        );
+    }
     Ok(ExitCode::SUCCESS)
 }
 

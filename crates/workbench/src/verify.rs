@@ -160,12 +160,12 @@ fn verify_proof(proof: &LateProof, roster: &Roster) -> Result<ExitCode> {
 }
 
 fn read_proof(path: &Path) -> Result<LateProof> {
-    let json = std::fs::read_to_string(path).map_err(FileError::about("proof", path))?;
+    let json = skidline_net::read_text(path).map_err(FileError::about("proof", path))?;
     Ok(LateProof::from_json(&json).map_err(FileError::about("proof", path))?)
 }
 
 fn read_abandonment(path: &Path) -> Result<Abandonment> {
-    let json = std::fs::read_to_string(path).map_err(FileError::about("record", path))?;
+    let json = skidline_net::read_text(path).map_err(FileError::about("record", path))?;
     Ok(Abandonment::from_json(&json).map_err(FileError::about("record", path))?)
 }
 
@@ -201,7 +201,7 @@ fn compare(files: [(&Path, RaceResult); 2], roster: &Roster) -> Result<ExitCode>
 }
 
 pub fn read_result(path: &Path) -> Result<RaceResult> {
-    let json = std::fs::read_to_string(path).map_err(FileError::about("result", path))?;
+    let json = skidline_net::read_text(path).map_err(FileError::about("result", path))?;
     Ok(RaceResult::from_json(&json).map_err(FileError::about("result", path))?)
 }
 

@@ -40,7 +40,7 @@ fn print_digests() -> Result<ExitCode> {
     let Args { scenarios, races, drawn, seed } = Args::parse();
     let mut plans = Vec::new();
     for path in scenarios {
-        let (scenario, text) = (Scenario::load(&path)?, std::fs::read_to_string(&path)?);
+        let (scenario, text) = (Scenario::load(&path)?, skidline_net::read_text(&path)?);
         let own_seed = text.lines().next().and_then(|line| line.strip_prefix("# seed "));
         let seeds = match own_seed {
             Some(own) => vec![Seed(own.parse()?)],

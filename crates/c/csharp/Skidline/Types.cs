@@ -5,7 +5,7 @@ using System.Runtime.InteropServices;
 
 namespace Skidline
 {
-    public enum Code { Ok, BadArgument, BadHandle, Busy, Io, AlreadyOver, Invalid, Broken, OtherBuild }
+    public enum Code { Ok, BadArgument, BadHandle, Busy, Io, AlreadyOver, Invalid, Broken, OtherBuild, SeatTaken }
 
     public enum Status
     {

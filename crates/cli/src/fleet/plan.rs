@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skidline_lab::record::{ROSTER_FILE, race_name};
-use skidline_net::{FileError, RosterFile, create_key, write_durably};
+use skidline_net::{FileError, RosterFile, create_key, read_text, write_durably};
 use skidline_sync::{PublicKey, Seats};
 
 use crate::entry::Entry;
@@ -97,8 +97,8 @@ pub fn hand_out(plan: &Path, race: u16, mut file: RosterFile) -> Result<()> {
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let json = fs::read(path).map_err(FileError::about("file", path))?;
-    Ok(serde_json::from_slice(&json).map_err(FileError::about("file", path))?)
+    let json = read_text(path).map_err(FileError::about("file", path))?;
+    Ok(serde_json::from_str(&json).map_err(FileError::about("file", path))?)
 }
 
 fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {

@@ -61,7 +61,7 @@ pub fn both_replays(_: &Roster, found: &[u8], new: &[u8]) -> Option<Vec<u8>> {
 
 pub fn further_record(roster: &Roster, found: &[u8], new: &[u8]) -> Option<Vec<u8>> {
     let progress = |json| {
-        let record = Abandonment::from_json(str::from_utf8(json).ok()?).ok()?;
+        let record = Abandonment::from_json(&skidline_net::decode_text(json).ok()?).ok()?;
         Some(record.verify(roster).ok()?.progress())
     };
     Some(if progress(found)? >= progress(new)? { found } else { new }.into())
@@ -70,7 +70,7 @@ pub fn further_record(roster: &Roster, found: &[u8], new: &[u8]) -> Option<Vec<u
 /// The one that is there, if they say the same. Only their signers can differ then.
 pub fn same_result(roster: &Roster, found: &[u8], new: &[u8]) -> Option<Vec<u8>> {
     let statement = |json| {
-        let result = RaceResult::from_json(str::from_utf8(json).ok()?).ok()?;
+        let result = RaceResult::from_json(&skidline_net::decode_text(json).ok()?).ok()?;
         result.verify(roster).is_ok().then_some(result.statement)
     };
     (statement(found)? == statement(new)?).then(|| found.into())

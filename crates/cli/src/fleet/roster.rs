@@ -1,11 +1,10 @@
 //! `fleet roster`: rosters that name the processes which are waiting, so that each race starts once.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use skidline_net::FileError;
+use skidline_net::{FileError, read_text};
 
 use super::plan::{HOSTS_FILE, Hosts, hand_out, host_folder, read_json, roster_path};
 use super::record::entry_path;
@@ -45,6 +44,6 @@ pub fn roster(args: RosterArgs) -> Result<ExitCode> {
 }
 
 fn read_entry(path: &Path) -> Result<Entry> {
-    let text = fs::read_to_string(path).map_err(FileError::about("entry", path))?;
+    let text = read_text(path).map_err(FileError::about("entry", path))?;
     Ok(text.parse().map_err(FileError::about("entry", path))?)
 }

@@ -22,8 +22,7 @@ pub struct Settings {
     #[arg(long, default_value_t = 0)]
     #[serde(default)]
     stick_bits: u32,
-    /// How long to wait for every seat before starting without some. At most 25, as a peer gives
-    /// up on a race that has not begun after 30.
+    /// How long to wait for every seat before starting without some. At most 25.
     #[arg(long, default_value_t = Config::default().lobby_wait.as_secs())]
     #[arg(value_parser = clap::value_parser!(u64).range(..=25))]
     lobby_seconds: u64,

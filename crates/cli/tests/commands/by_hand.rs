@@ -168,6 +168,41 @@ fn ctrl_c_leaves_politely_and_the_rest_finish() {
 }
 
 #[test]
+fn a_players_folder_is_replayed_by_itself_and_so_is_a_removed_ones() {
+    let bench = enrol(&[7091, 7092, 7093]);
+    let [stayer, _rival, away] = [0, 1, 2].map(|seat| peer(&bench, seat, "--seconds 25"));
+    wait_until("seat 2 races", || bench.events("seat-2.jsonl", "checkpoint").len() > 1);
+    away.signal(Signal::SIGSTOP);
+    let is_removed =
+        || bench.events("seat-0.jsonl", "ruling").iter().any(|it| it["kind"] == "remove");
+    wait_until("it is removed", is_removed);
+    away.signal(Signal::SIGCONT);
+    assert!(away.ok().starts_with("removed; no result"));
+    let result = stayer.ok();
+    assert!(bench.ok("replay data-0").contains(result.trim()));
+    bench.ok("verify data-0/result.json --roster data-0/race.json");
+
+    let said = bench.ok("replay data-2");
+    assert!(
+        said.contains("\nseat 2 is removed from frame") && said.ends_with("timed_out\n"),
+        "{said}"
+    );
+    let tells_of = |settled: &serde_json::Value| {
+        said.contains(&format!(
+            "frame {}, and lead to state {}",
+            settled["frame"],
+            settled["hash"].as_str().unwrap()
+        ))
+    };
+    assert!(bench.events("seat-0.jsonl", "settle")[200..].iter().any(tells_of), "{said}");
+    bench.write(
+        "data-2/rulings.json",
+        &bench.read("data-2/rulings.json").replace("timed_out", "left"),
+    );
+    bench.fails("replay data-2", 1, "rejected");
+}
+
+#[test]
 fn a_leaver_stays_for_a_crashed_seats_window_unless_it_is_interrupted_again() {
     let stay = |ports: &[u16], interrupts_again: bool| {
         let bench = enrol(ports);

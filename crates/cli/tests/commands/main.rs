@@ -16,11 +16,13 @@ mod orphans;
 mod race;
 mod records;
 mod replay;
+mod second_launch;
 mod stick;
 mod system_calls;
 mod upgrade;
 mod verify;
 mod watch;
+mod windows_files;
 
 use std::fs;
 use std::path::PathBuf;

@@ -40,7 +40,7 @@ impl Recording {
 
     pub(super) fn read(&mut self, folder: &Path) -> Result<(), String> {
         let path = folder.join(&self.file);
-        let text = std::fs::read_to_string(&path).map_err(|error| error.to_string());
+        let text = skidline_net::read_text(&path).map_err(|error| error.to_string());
         let chances = text.and_then(|text| parse(&text));
         self.chances_ms = Some(chances.map_err(|why| format!("{}: {why}", path.display()))?);
         Ok(())

@@ -41,7 +41,7 @@ impl Folder {
         let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
         let pin =
             data.join(format!("pin-{}", Bytes::<8>::of(url.trim_end_matches('/').as_bytes())));
-        let pinned = fs::read_to_string(&pin).ok().map(|it| it.trim().parse::<PublicKey>());
+        let pinned = skidline_net::read_text(&pin).ok().map(|it| it.trim().parse::<PublicKey>());
         let is_pinned = |league| matches!(pinned, Some(Ok(it)) if it == league);
         let league = match (given, &pinned) {
             (Some(league), _) | (None, &Some(Ok(league))) => league,

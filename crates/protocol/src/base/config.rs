@@ -15,12 +15,12 @@ pub struct Config {
     pub checkpoint_interval: u16,
     /// How long a peer may be away and still come back. From 2 to 20 s.
     pub rejoin_window: Duration,
-    /// How long to wait for every seat before starting without some. They may still join late.
+    /// How long to wait for every seat before starting without some. They may still join late. At least 5 s under `quorum_wait`.
     pub lobby_wait: Duration,
-    /// How long to go on without progress before giving up. Less than a minute counts as a minute: the others
-    /// rely on that to tell a player who gave up from one who crashed.
+    /// How long to go on without progress before giving up. From a minute to a day: the others
+    /// rely on that minute to tell a player who gave up from one who crashed.
     pub quorum_wait: Duration,
-    /// The most that this peer may upload, in kbit/s with headers. It uses less if its line can't take it.
+    /// The most that this peer may upload, in kbit/s with headers. It uses less if its line can't take it. At least 100.
     pub uplink_kbit: u32,
     /// The most frames that this peer adds to its own input delay while its line is poor. At most 10.
     /// With 0 the delay is fixed, and such a line costs its player late inputs instead.
@@ -59,12 +59,6 @@ impl Config {
     #[doc(hidden)]
     pub const LEAST_PATIENCE: Duration = Duration::from_secs(60);
 
-    /// How long this peer goes on without progress.
-    #[doc(hidden)]
-    pub fn patience(&self) -> Duration {
-        self.quorum_wait.max(Self::LEAST_PATIENCE)
-    }
-
     /// The frames from signing an input to the last moment at which it stalls nobody.
     #[doc(hidden)]
     pub fn allowance(&self) -> i32 {
@@ -84,9 +78,9 @@ impl Config {
             Some("checkpoint_interval is not between 120 and 600 frames")
         } else if !(2_000..=20_000).contains(&self.rejoin_window.as_millis()) {
             Some("rejoin_window is not between 2 and 20 s")
-        } else if !(1..=86_400).contains(&self.quorum_wait.as_secs()) {
-            Some("quorum_wait is not between a second and a day")
-        } else if self.lobby_wait > self.patience() - Duration::from_secs(5) {
+        } else if !(Self::LEAST_PATIENCE.as_secs()..=86_400).contains(&self.quorum_wait.as_secs()) {
+            Some("quorum_wait is not between a minute and a day")
+        } else if self.lobby_wait > self.quorum_wait - Duration::from_secs(5) {
             Some("lobby_wait is not 5 s under quorum_wait, after which the lobby is given up")
         } else if self.max_extra_delay > Self::MOST_EXTRA_DELAY {
             Some("max_extra_delay is over 10 frames")

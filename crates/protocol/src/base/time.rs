@@ -55,6 +55,9 @@ impl fmt::Display for Frame {
 }
 
 /// A reading of the caller's monotonic clock, in microseconds from any origin.
+///
+/// **That clock must count the time that the machine sleeps**, as `skidline_net::now` does. Rust's `Instant` leaves it out
+/// on Linux and macOS. Sleepers that saw no gap could rank a player last who had given up waiting for them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(pub u64);
 

@@ -244,7 +244,10 @@ fn confirm_records(log: &Log, roll: &Roll, made: &[Decision]) -> Result<(), Inva
 }
 
 /// The conditions that the race of `log` began with. Every file must name them.
-fn conditions<'a>(files: &'a [Replay], log: &Log) -> Result<&'a Conditions, InvalidReplay> {
+pub(super) fn conditions<'a>(
+    files: &'a [Replay],
+    log: &Log,
+) -> Result<&'a Conditions, InvalidReplay> {
     let foreign = |header: &Header| Header::of(log, &header.conditions).as_ref() != Some(header);
     if let Some(file) = files.iter().position(|replay| replay.live.headers.iter().any(foreign)) {
         return Err(InvalidReplay::OtherRace { file });
@@ -253,7 +256,7 @@ fn conditions<'a>(files: &'a [Replay], log: &Log) -> Result<&'a Conditions, Inva
     Ok(&header.ok_or(InvalidReplay::Empty)?.conditions)
 }
 
-fn changes(log: &Log) -> Vec<(Frame, Seat, Change, Why)> {
+pub(super) fn changes(log: &Log) -> Vec<(Frame, Seat, Change, Why)> {
     let mut changes: Vec<_> =
         log.recorded().map(|it| (it.frame, it.seat, it.change, it.why)).collect();
     changes.sort_by_key(|&(frame, ..)| frame);

@@ -1,0 +1,55 @@
+//! A second launch beside a seat's process, on the same machine and with another data folder.
+
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+
+use crate::by_hand::{enrol, host, peer};
+use crate::{Bench, Running, wait_until};
+
+fn racing(port: u16) -> (Bench, [Running; 3]) {
+    let bench = enrol(&[port, port + 1, port + 2]);
+    let peers = [0, 1, 2].map(|seat| peer(&bench, seat, "--seconds 15 --lobby-seconds 25"));
+    wait_until("seat 0 races", || !bench.events("seat-0.jsonl", "checkpoint").is_empty());
+    (bench, peers)
+}
+
+fn second(more: &str) -> String {
+    let files = "--roster roster.json --key 0.key --data elsewhere --trace second.jsonl";
+    format!("peer {files} --seconds 15 --listen {}:0 {more}", host())
+}
+
+#[test]
+fn it_sends_nothing_and_the_first_keeps_its_seat_though_it_has_a_hiccup() {
+    let (bench, peers) = racing(8300);
+    let rivals = UdpSocket::bind((host(), 0)).unwrap();
+    let second = second(&format!("--peer 1={0},2={0}", rivals.local_addr().unwrap()));
+    let refusal = "another process on this machine is racing in this seat";
+    bench.fails(&second, 2, refusal);
+
+    peers[0].signal(Signal::SIGSTOP);
+    let waiting = bench.start(&second);
+    std::thread::sleep(Duration::from_millis(1600));
+    peers[0].signal(Signal::SIGCONT);
+    let output = waiting.finish();
+    assert!(String::from_utf8(output.stderr).unwrap().contains(refusal));
+    assert_eq!(output.status.code(), Some(2));
+
+    rivals.set_nonblocking(true).unwrap();
+    assert!(rivals.recv(&mut [0; 1200]).is_err() && !bench.path("second.jsonl").exists());
+    let said = peers.map(Running::ok);
+    assert!(
+        said.iter().all(|it| it.starts_with("finished") && !it.contains("removed")),
+        "{said:?}"
+    );
+}
+
+#[test]
+fn it_takes_the_seat_of_a_first_that_is_frozen_for_good() {
+    let (bench, [frozen, others @ ..]) = racing(8310);
+    frozen.signal(Signal::SIGSTOP);
+    let said = bench.ok(&second(""));
+    assert!(said.starts_with("finished") && !said.contains("removed"), "{said}");
+    assert_eq!(others.map(Running::ok), [said.clone(), said]);
+}

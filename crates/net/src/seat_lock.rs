@@ -1,0 +1,186 @@
+//! Keeps a second launch on this machine out of a seat whose process is still racing.
+//!
+//! The lock is on an empty file that is named for the race and the seat, and its time of modification is the heartbeat.
+//! It only ever keeps a process from signing. So whatever goes wrong with it, the process races as if it had the lock.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
+use std::time::{Duration, SystemTime};
+use std::{env, io, thread};
+
+use skidline_sync::{Life, Roster, Seat, Time};
+
+use crate::data_folder::Owner;
+use crate::now;
+
+/// Between two stamps.
+const BEAT: Duration = Duration::from_millis(100);
+/// A holder whose stamp is this old is frozen. That leaves a launch most of the 10 s in which it can rejoin.
+const FROZEN: Duration = Duration::from_secs(3);
+/// Even so a stamp is watched for this long, since the wall clock may have jumped.
+const GLANCE: Duration = Duration::from_millis(250);
+/// How often a lock is tried. A process that has been killed holds it for a moment more.
+const RETRY: Duration = Duration::from_millis(5);
+/// How long the disk may take over one look.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// A file that has had no stamp for this long is removed, unless it is locked.
+const FORGOTTEN: Duration = Duration::from_secs(3600);
+
+/// This process's hold on a seat, until it is dropped. A [`Player`](crate::Player) has one of its own.
+///
+/// The locks are in a folder of the user's own, in memory on Linux. `SKIDLINE_LOCKS` names another place for that.
+#[derive(Debug)]
+pub struct SeatLock {
+    beats: SyncSender<()>,
+    next_beat: Time,
+}
+
+/// Why a launch may not have its seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "another process on this machine is racing in this seat. Go back to that one, or end it first"
+)]
+pub struct SeatTaken;
+
+/// What one look at the lock has come to. With `None` there will be another.
+type Answer = Option<Result<(), SeatTaken>>;
+
+impl SeatLock {
+    /// Call it before anything is sent. It returns at once unless another process has the seat, and then waits until
+    /// that has gone, has shown that it runs, or has been frozen for 3 s.
+    ///
+    /// The roster's first life is never kept out, since no other process can start the race.
+    pub fn take(roster: &Roster, seat: Seat, life: Life) -> Result<SeatLock, SeatTaken> {
+        let name = format!("{}-{seat}", Owner::of(roster).tag);
+        SeatLock::take_in(places(), name, !roster.may_start(seat, life))
+    }
+
+    /// Call it at each tick or refresh, and only while the game runs. It never waits.
+    pub fn beat(&mut self) {
+        let now = now();
+        if now >= self.next_beat {
+            self.next_beat = now + BEAT;
+            let _the_last_is_still_with_the_disk = self.beats.try_send(());
+        }
+    }
+
+    fn take_in(places: Vec<PathBuf>, name: String, gives_way: bool) -> Result<SeatLock, SeatTaken> {
+        let ((answer, answers), (beats, its_beats)) = (channel(), sync_channel(1));
+        let keep = move || {
+            if let Err(error) = keep(&places, &name, gives_way, answer, its_beats) {
+                tracing::warn!(target: "skidline", "a second launch is not kept out: {error}");
+            }
+        };
+        let _there_is_then_no_answer =
+            thread::Builder::new().name("skidline-lock".into()).spawn(keep);
+        let mut answers = std::iter::from_fn(|| answers.recv_timeout(PATIENCE).ok());
+        answers.find_map(|it| it).unwrap_or(Ok(()))?;
+        Ok(SeatLock { beats, next_beat: now() })
+    }
+}
+
+/// All that waits for a disk. It ends with the [`SeatLock`].
+fn keep(
+    places: &[PathBuf],
+    name: &str,
+    gives_way: bool,
+    answer: Sender<Answer>,
+    beats: Receiver<()>,
+) -> io::Result<()> {
+    let folder = places.iter().find_map(|place| own_folder(place).ok());
+    let folder = folder.ok_or(io::Error::other("this user has no folder for locks"))?;
+    let file = File::options().write(true).create(true).truncate(false).open(folder.join(name))?;
+    let mut is_held = try_lock(&file)?;
+    if !is_held && gives_way && is_beating(&file, || _ = answer.send(None))? {
+        let _it_may_have_gone_on = answer.send(Some(Err(SeatTaken)));
+        return Ok(());
+    }
+    // One that goes on beside a frozen holder stamps too, and so keeps a third launch out.
+    let mut stamp = || {
+        is_held = is_held || try_lock(&file)?;
+        file.set_modified(SystemTime::now())
+    };
+    stamp()?;
+    let _it_may_have_gone_on = answer.send(Some(Ok(())));
+    let _they_are_only_empty_files = sweep(&folder);
+    beats.iter().try_for_each(|()| stamp())?;
+    // A child that was forked meanwhile would keep it.
+    file.unlock()
+}
+
+/// Watches the stamp of a file that another process has locked.
+fn is_beating(file: &File, still_watching: impl Fn()) -> io::Result<bool> {
+    let stamp = || file.metadata()?.modified();
+    let (mut last, mut since, mut moves) = (stamp()?, now(), 0);
+    loop {
+        still_watching();
+        thread::sleep(RETRY);
+        if try_lock(file)? {
+            return Ok(false);
+        }
+        let (seen, at) = (stamp()?, now());
+        if seen != last {
+            (last, since, moves) = (seen, at, moves + 1);
+        }
+        // One stamp may be the last of a holder that is going.
+        if moves > 1 {
+            return Ok(true);
+        }
+        let is_old = moves == 0 && last.elapsed().is_ok_and(|age| age >= FROZEN);
+        if at - since >= if is_old { GLANCE } else { FROZEN } {
+            return Ok(false);
+        }
+    }
+}
+
+fn try_lock(file: &File) -> io::Result<bool> {
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => Ok(false),
+        locked => Ok(locked.map(|()| true)?),
+    }
+}
+
+fn sweep(folder: &Path) -> io::Result<()> {
+    let is_forgotten = |file: &fs::DirEntry| {
+        let age = file.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
+        matches!(age, Ok(Ok(age)) if age > FORGOTTEN)
+    };
+    for path in fs::read_dir(folder)?.flatten().filter(is_forgotten).map(|it| it.path()) {
+        if File::open(&path).and_then(|it| try_lock(&it)).unwrap_or(false) {
+            let _another_launch_may_have = fs::remove_file(path);
+        }
+    }
+    Ok(())
+}
+
+/// On Linux the first does not depend on the environment, which two launches need not share.
+fn places() -> Vec<PathBuf> {
+    let memory = cfg!(target_os = "linux").then(|| "/dev/shm".into());
+    match env::var_os("SKIDLINE_LOCKS") {
+        Some(place) => vec![place.into()],
+        None => memory.into_iter().chain([env::temp_dir()]).collect(),
+    }
+}
+
+/// Whoever could open a lock could hold it, and so bar the seat.
+#[cfg(unix)]
+fn own_folder(place: &Path) -> io::Result<PathBuf> {
+    use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+    let user = nix::unistd::geteuid().as_raw();
+    let folder = place.join(format!("skidline-seats-{user}"));
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+    let found = folder.symlink_metadata()?;
+    let is_private = found.is_dir() && found.uid() == user && found.mode() & 0o077 == 0;
+    is_private.then_some(folder).ok_or(io::ErrorKind::PermissionDenied.into())
+}
+
+/// There the temporary folder is the user's own.
+#[cfg(not(unix))]
+fn own_folder(place: &Path) -> io::Result<PathBuf> {
+    let folder = place.join("skidline-seats");
+    fs::create_dir_all(&folder).map(|()| folder)
+}
+
+#[cfg(test)]
+mod tests;

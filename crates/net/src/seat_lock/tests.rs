@@ -1,0 +1,112 @@
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use tempfile::{TempDir, tempdir};
+
+use super::*;
+
+fn take(place: &TempDir, name: &str) -> Result<SeatLock, SeatTaken> {
+    SeatLock::take_in(vec![place.path().into()], name.into(), true)
+}
+
+/// What `launch` gives while `holder` beats.
+fn beside<T>(holder: &mut SeatLock, launch: impl FnOnce() -> T) -> T {
+    let done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                holder.beat();
+                thread::sleep(RETRY);
+            }
+        });
+        let launched = launch();
+        done.store(true, Relaxed);
+        launched
+    })
+}
+
+/// As a process holds it that has been frozen for so long.
+fn frozen(folder: &Path, name: &str, age: Duration) -> File {
+    let file = File::create(folder.join(name)).unwrap();
+    file.lock().and_then(|()| file.set_modified(SystemTime::now() - age)).unwrap();
+    file
+}
+
+fn wait_for(place: &TempDir, name: &str) -> Duration {
+    let began = now();
+    take(place, name).unwrap();
+    now() - began
+}
+
+#[test]
+fn a_seat_that_beats_is_taken_only_by_its_first_life_and_is_free_once_dropped() {
+    let place = tempdir().unwrap();
+    let mut holder = take(&place, "seat").unwrap();
+    beside(&mut holder, || {
+        assert_eq!(take(&place, "seat").err(), Some(SeatTaken));
+        assert!(take(&place, "another").is_ok());
+        assert!(SeatLock::take_in(vec![place.path().into()], "seat".into(), false).is_ok());
+    });
+    drop(holder);
+    assert!(wait_for(&place, "seat") < FROZEN / 2);
+}
+
+#[test]
+fn a_launch_goes_on_once_the_holder_has_been_frozen_for_three_seconds_and_keeps_a_third_out() {
+    let place = tempdir().unwrap();
+    let folder = own_folder(place.path()).unwrap();
+    let _long = frozen(&folder, "long", FROZEN);
+    assert!(wait_for(&place, "long") < FROZEN / 2);
+
+    let began = now();
+    let first = frozen(&folder, "lately", Duration::ZERO);
+    let mut second = take(&place, "lately").unwrap();
+    assert!((FROZEN - BEAT..2 * FROZEN).contains(&(now() - began)));
+    beside(&mut second, || {
+        assert!(take(&place, "lately").is_err());
+        drop(first);
+        thread::sleep(FROZEN / 2);
+        assert!(take(&place, "lately").is_err());
+    });
+}
+
+#[test]
+fn only_old_locks_that_nobody_holds_are_removed() {
+    let place = tempdir().unwrap();
+    let folder = own_folder(place.path()).unwrap();
+    let _held = frozen(&folder, "held", 2 * FORGOTTEN);
+    drop([frozen(&folder, "old", 2 * FORGOTTEN), frozen(&folder, "new", FROZEN)]);
+    sweep(&folder).unwrap();
+    assert_eq!(["held", "old", "new"].map(|it| folder.join(it).exists()), [true, false, true]);
+}
+
+#[cfg(unix)]
+#[test]
+fn no_missing_or_stuck_disk_keeps_a_launch_out() {
+    let place = tempdir().unwrap();
+    assert!(SeatLock::take_in(vec!["/dev/null/nowhere".into()], "seat".into(), true).is_ok());
+    // Opening a pipe waits for a reader, and none comes.
+    let pipe = own_folder(place.path()).unwrap().join("seat");
+    assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
+    assert!(wait_for(&place, "seat") < FROZEN);
+}
+
+#[cfg(unix)]
+#[test]
+fn nor_does_a_lock_in_a_folder_that_other_users_can_reach() {
+    use std::os::unix::fs::PermissionsExt;
+    let (place, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    let (folder, mut holder) = (own_folder(place.path()).unwrap(), take(&place, "seat").unwrap());
+    beside(&mut holder, || {
+        let link = elsewhere.path().join(folder.file_name().unwrap());
+        std::os::unix::fs::symlink(&folder, link).unwrap();
+        assert!(take(&elsewhere, "seat").is_ok());
+        // Only root can give it away.
+        let user = nix::unistd::geteuid().as_raw();
+        if std::os::unix::fs::chown(&folder, Some(user + 1), None).is_ok() {
+            assert!(take(&place, "seat").is_ok());
+            std::os::unix::fs::chown(&folder, Some(user), None).unwrap();
+        }
+        fs::set_permissions(&folder, fs::Permissions::from_mode(0o755)).unwrap();
+        assert!(take(&place, "seat").is_ok());
+    });
+}

@@ -1,0 +1,61 @@
+//! Running a race again with no result, from the files of a player who was removed before the end.
+
+use super::check::{changes, conditions};
+use super::merged::MergedCells;
+use super::{InvalidReplay, Replay};
+use crate::base::game::saved;
+use crate::protocol::log::{Entry, Log};
+use crate::{Change, Frame, Game, Hash, Input, InvalidResult, Roster, Seat, Why};
+
+/// The rulings of a race so far, each with its quorum's signatures. They say which process signs for each seat.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Rulings {
+    log: Vec<Entry>,
+}
+
+/// How far signed inputs take a race. No result confirms it, and a later ruling may have undone its last frames.
+#[derive(Debug)]
+pub struct Unfinished {
+    /// The last frame that they decide, or the last before a gap.
+    pub last: Frame,
+    /// The hash of the state at that frame.
+    pub hash: Hash,
+    /// As [`Replayed::changes`](crate::Replayed::changes).
+    pub changes: Vec<(Frame, Seat, Change, Why)>,
+}
+
+impl Rulings {
+    #[doc(hidden)]
+    pub fn of(log: &Log) -> Rulings {
+        Rulings { log: log.entries().into() }
+    }
+
+    /// Verifies them and every input in `files`, and runs the race as [`Replayed::check`](crate::Replayed::check) does.
+    pub fn run<G: Game>(
+        &self,
+        roster: &Roster,
+        files: &[Replay],
+        make_game: impl FnOnce(&str) -> Option<G>,
+    ) -> Result<Unfinished, InvalidReplay> {
+        let (log, context) =
+            Log::follow(&self.log, roster).map_err(InvalidResult::UnprovedRuling)?;
+        let conditions = conditions(files, &log)?;
+        let merged = MergedCells::merge(files, log.lineup(), &context)?;
+        let play = |last| merged.play(roster.seats(), conditions.roll_rules(), last);
+        let played = match play(None) {
+            Err(InvalidReplay::Missing { frame, .. }) => play(Some(frame - 1)),
+            played => played,
+        }?;
+        let (mut game, mut state) = conditions.game(make_game).ok_or(InvalidReplay::OtherGame)?;
+        let mut last = Frame::START;
+        for inputs in played.inputs {
+            if game.ranking(&state).is_some() {
+                break;
+            }
+            let inputs = roster.seats().iter().map(|seat| inputs[seat].map(G::Input::from_bits));
+            last = last + 1;
+            game.step(&mut state, last, &Vec::from_iter(inputs));
+        }
+        Ok(Unfinished { last, hash: Hash::of(&saved(&game, &state)), changes: changes(&log) })
+    }
+}
