@@ -22,17 +22,21 @@ FRESH = dict(rating=25.0, uncertainty=25 / 3, fine=0.0, suspicion=0.1, races=0, 
 
 
 def changes(forms, places):
-    """Weng and Lin's, for each seat: of the rating and of the uncertainty."""
-    out = []
+    """As docs/league.md and journal/ratings.md put it, for each seat: of the rating and of the uncertainty."""
+    out, spread = [], lambda it: math.hypot(it["uncertainty"], 25 / 6)
     for me, place in zip(forms, places):
-        omega = delta = 0
-        for rival, its in zip(forms, places):
-            if rival is not me and place and its:
-                c = math.sqrt(2 * (25 / 6) ** 2 + me["uncertainty"] ** 2 + rival["uncertainty"] ** 2)
-                p = 1 / (1 + math.exp((rival["rating"] - me["rating"]) / c))
-                omega += me["uncertainty"] ** 2 / c * ((place < its) + (place == its) / 2 - p)
-                delta += (me["uncertainty"] / c) ** 3 * p * (1 - p)
-        out.append((omega, max(1.5, me["uncertainty"] * math.sqrt(max(1 - delta, 1e-6))) - me["uncertainty"]))
+        rivals = [(it, its) for it, its in zip(forms, places) if it is not me and place and its]
+        weights = {step * 0.4: math.exp(-((step * 0.4) ** 2) / 2) for step in range(-10, 11)}
+        for z in weights:
+            for rival, its in rivals:
+                lead = me["rating"] + z * spread(me) - (0.98 * rival["rating"] + 0.5)
+                wins, won = 1 / (1 + math.exp(-1.81 * lead / spread(rival))), (place < its) + (place == its) / 2
+                weights[z] *= wins**won * (1 - wins) ** (1 - won)
+        mean = sum(z * it for z, it in weights.items()) / sum(weights.values())
+        variance = sum((z - mean) ** 2 * it for z, it in weights.items()) / sum(weights.values())
+        gain = me["uncertainty"] ** 2 / spread(me)
+        uncertainty = max(2.5, math.sqrt(me["uncertainty"] ** 2 - 0.08 * gain**2 * (1 - variance)))
+        out.append((0.25 * gain * mean, uncertainty - me["uncertainty"]) if rivals else (0, 0))
     return out
 
 

@@ -11,7 +11,7 @@ use skidline_sync::{Bytes, Life, PublicKey};
 
 use crate::counting::Gist;
 use crate::database::{Table, json};
-use crate::rating::{Change, Form, Note};
+use crate::rating::{Change, Fate, Form, Note};
 
 macro_rules! table {
     ($row:ty, $name:literal, $key:literal, $($rest:ident)*) => {
@@ -36,6 +36,19 @@ mod nested {
         from: D,
     ) -> Result<T, D::Error> {
         serde_json::from_str(&String::deserialize(from)?).map_err(D::Error::custom)
+    }
+}
+
+/// A column of 0 or 1, since the two databases differ over booleans.
+pub mod flag {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &bool, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_i64((*value).into())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+        Ok(i64::deserialize(from)? != 0)
     }
 }
 
@@ -143,9 +156,19 @@ pub struct Placing {
     pub before: Form,
     #[serde(flatten)]
     pub change: Change,
+    /// What it was rated by, where that was more than its place: see [`Placing::fate`].
+    #[serde(with = "nested")]
+    pub fate: Option<Fate>,
     pub at: i64,
 }
-table!(Placing, "placings", "race, key", note form place blame rating uncertainty fine suspicion at);
+table!(Placing, "placings", "race, key", note form place is_partial blame rating uncertainty fine suspicion fate at);
+
+impl Placing {
+    pub fn fate(&self) -> Fate {
+        let Change { place, blame, .. } = self.change;
+        self.fate.unwrap_or(Fate { place, blame, note: self.note, ..Fate::default() })
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Link {

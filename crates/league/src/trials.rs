@@ -10,6 +10,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 pub use notary::Notary;
+#[cfg(test)]
+pub(crate) use season::normal;
 
 #[derive(clap::Subcommand)]
 pub enum Trial {

@@ -14,10 +14,10 @@ use serde_json::Value;
 use skidline_league_client::{RaceState, paper_id, unix_ms};
 use skidline_sync::{PublicKey, Seats};
 
-use super::verdict::{Gist, judge};
+use super::verdict::{Gist, blame, cheaters, judge};
 use crate::database::{Database, Transaction, json, list};
 use crate::metrics::Metrics;
-use crate::rating::{Form, Note, rate};
+use crate::rating::{Change, Form, Note, rate};
 use crate::refusal::Refusal;
 use crate::tables::{Handout, Paper, Placing, Player, Race, face};
 
@@ -67,6 +67,8 @@ struct Case {
     /// What it has done to its players so far.
     placings: Vec<Placing>,
     is_to_rate: bool,
+    /// Whether more has come than proofs, which leave the order as it is.
+    is_to_judge: bool,
     /// Why nothing can be done with it.
     fault: Option<anyhow::Error>,
 }
@@ -153,8 +155,9 @@ async fn open(
     let mut cases = BTreeMap::new();
     for race in transaction.select::<Race>(&sql, [list(filings.iter().map(|it| &it.race))]).await? {
         let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
-        let (id, (papers, new_slots, placings, is_to_rate)) = (race.id.clone(), Default::default());
-        cases.insert(id, Case { race, keys, papers, new_slots, placings, is_to_rate, fault });
+        let (papers, new_slots, placings, is_to_rate, is_to_judge) = Default::default();
+        let case = Case { race, keys, papers, new_slots, placings, is_to_rate, is_to_judge, fault };
+        cases.insert(case.race.id.clone(), case);
     }
     // Nearly every race is either new, or has just this result already.
     let needs_its_past = |filing: &&Filing| {
@@ -234,7 +237,7 @@ impl Case {
         self.race.result.is_some_and(|id| id.to_string() == paper.slot)
     }
 
-    /// Every paper that gets a receipt is kept, but for a record of a race that has a result.
+    /// Every paper that gets a receipt is kept, but for a proof, or a record of a race that has a result, that names no new cheater.
     fn take(&mut self, paper: &Paper, now: i64, hearing_ms: i64) -> Result<(), Refusal> {
         let mut paper = paper.clone();
         match &paper.gist {
@@ -246,16 +249,13 @@ impl Case {
                     return Err(Refusal::Enough("results of this race"));
                 }
             }
-            Gist::Record(new) => {
+            Gist::Record(new) if self.race.result.is_none() => {
                 let earlier = Vec::from_iter((0..self.papers.len()).filter(|&at| {
                     self.papers[at].gist.record().is_some_and(|it| it.seat == new.seat)
                 }));
                 // An old one has no identity in its gist.
                 let id = |it: &Paper| it.gist.record()?.id.or_else(|| paper_id(it.file.as_bytes()));
-                if self.race.result.is_some() {
-                    return Ok(());
-                } else if let Some(&at) = earlier.iter().find(|&&at| id(&self.papers[at]) == new.id)
-                {
+                if let Some(&at) = earlier.iter().find(|&&at| id(&self.papers[at]) == new.id) {
                     self.complete(at, paper);
                     return Ok(());
                 } else if earlier.len() >= MOST_RECORDS {
@@ -263,6 +263,13 @@ impl Case {
                 } else if !earlier.is_empty() {
                     paper.slot = format!("{}.{}", new.seat, earlier.len());
                 }
+            }
+            Gist::Record(_) | Gist::Proof(_) => {
+                let proved = paper.gist.cheaters();
+                let Some(new) = (proved - cheaters(&self.papers)).iter().next() else {
+                    return Ok(());
+                };
+                (paper.slot, paper.gist) = (format!("proof.{new}"), Gist::Proof(proved));
             }
         }
         self.add(paper, now, hearing_ms);
@@ -277,11 +284,14 @@ impl Case {
         if has_news || old.id.is_none() {
             (kept.file, kept.gist) = (again.file, again.gist);
             self.new_slots.insert(kept.slot.clone());
-            self.is_to_rate |= has_news && self.race.state == RaceState::Abandoned;
+            if has_news && self.race.state == RaceState::Abandoned {
+                (self.is_to_rate, self.is_to_judge) = (true, true);
+            }
         }
     }
 
     fn add(&mut self, paper: Paper, now: i64, hearing_ms: i64) {
+        self.is_to_judge |= !matches!(paper.gist, Gist::Proof(_));
         let race = &mut self.race;
         match (&paper.gist, race.state) {
             (Gist::Result(..), _) => {
@@ -289,11 +299,11 @@ impl Case {
                 self.is_to_rate = true;
             }
             // A seat can sign a record at any time, even of a race that goes on without it.
-            (Gist::Record(_), RaceState::Open) => {
+            (_, RaceState::Open) => {
                 (race.state, race.since, race.due) =
                     (RaceState::Reported, now, race.due.max(now) + hearing_ms);
             }
-            (Gist::Record(_), state) => self.is_to_rate |= state == RaceState::Abandoned,
+            (_, state) => self.is_to_rate |= state != RaceState::Reported,
         }
         self.new_slots.insert(paper.slot.clone());
         self.papers.push(paper);
@@ -301,7 +311,7 @@ impl Case {
 
     fn close(&mut self, had_an_outage: bool, now: i64) {
         if self.race.state == RaceState::Reported && self.race.due <= now {
-            self.is_to_rate = true;
+            (self.is_to_rate, self.is_to_judge) = (true, true);
             if had_an_outage && self.race.lost == Race::NOT_LOST {
                 self.race.lost = Race::MAYBE_LOST;
             }
@@ -321,13 +331,29 @@ impl Case {
         let forms: Option<Vec<_>> = keys.iter().map(form).collect();
         let forms =
             Vec::from_iter(forms.context("a player has gone")?.into_iter().map(Form::bounded));
-        let (state, fates, result) = judge(&self.race, &self.papers, Seats::first(keys.len()))?;
+        let rated_by: Option<Vec<_>> =
+            keys.iter().map(|it| earlier(it).map(Placing::fate)).collect();
+        let (state, mut fates, result) = match rated_by.clone().filter(|_| !self.is_to_judge) {
+            Some(fates) => (self.race.state, fates, self.race.result),
+            None => judge(&self.race, &self.papers, Seats::first(keys.len()))?,
+        };
+        blame(&mut fates, &self.papers);
+        // An earlier release may have rated it, by another rule.
+        let is_as_it_was = rated_by
+            .is_some_and(|was| was.iter().zip(&fates).all(|(was, is)| was.order() == is.order()));
         ensure!(fates.len() == keys.len() && self.race.names.len() == keys.len(), "seats differ");
 
         let (mut placings, mut rated) = (Vec::new(), Vec::new());
         for (seat, change) in rate(&forms, &fates).into_iter().enumerate() {
             ensure!(change.is_finite(), "it would change seat {seat} by {change:?}");
-            let (key, note) = (keys[seat], fates[seat].note);
+            let (key, fate, note) = (keys[seat], fates[seat], fates[seat].note);
+            let change = match earlier(&key).filter(|_| is_as_it_was).map(|it| it.change) {
+                Some(was) if !self.is_to_judge && was.blame >= fate.blame => was,
+                Some(Change { rating, uncertainty, .. }) => {
+                    Change { rating, uncertainty, ..change }
+                }
+                None => change,
+            };
             let mut player = players.get(&key).context("a player has gone")?.clone();
             let before = forms[seat];
             player.form = player.form.bounded();
@@ -340,7 +366,9 @@ impl Case {
             let was_told = || handouts.iter().any(|it| it.race == self.race.id && it.key == key);
             player.barred_until = player.barred_until.max(match note {
                 // Only a result proves that a seat never came: a record may leave out that it was let in.
-                Note::NoShow if state != RaceState::Abandoned && was_told() => now + NO_SHOW_BAR_MS,
+                Note::NoShow if self.is_to_judge && state != RaceState::Abandoned && was_told() => {
+                    now + NO_SHOW_BAR_MS
+                }
                 Note::Cheated if is_new_note => now + CHEAT_BAR_MS,
                 _ => 0,
             });
@@ -355,12 +383,15 @@ impl Case {
                 note,
                 before,
                 change,
+                fate: (fate.team.is_some() || fate.pairs.is_some()).then_some(fate),
                 at: now,
             });
             rated.push((key, player));
         }
         players.extend(rated);
-        (self.race.state, self.race.result, self.race.since) = (state, result, now);
+        if self.is_to_judge {
+            (self.race.state, self.race.result, self.race.since) = (state, result, now);
+        }
         Ok(placings)
     }
 }

@@ -105,3 +105,52 @@ fn every_form_within_bounds_can_be_rated_alone_or_in_any_team() {
         }
     }
 }
+
+#[test]
+fn a_first_race_settles_nothing() {
+    let settled = Form { uncertainty: skill::SETTLED, races: 200, ..Form::default() };
+    let mut forms = [settled; 8];
+    forms[0] = Form::default();
+    let changes = rate(&forms, &placed(&[1, 2, 3, 4, 5, 6, 7, 8]));
+    forms[0].apply(&changes[0]);
+    // An average player wins one such race in eight.
+    assert!(forms[0].score() < settled.score() && forms[0].uncertainty > 7.0, "{:?}", forms[0]);
+}
+
+#[test]
+fn a_rating_that_the_last_release_settled_carries_over_without_a_jump() {
+    let stored = Form { rating: 40.0, uncertainty: LEAST_UNCERTAINTY, ..Form::default() };
+    let mut form = stored;
+    form.apply(&rate(&[stored; 2], &placed(&[1, 2]))[0]);
+    assert!(stored.bounded() == stored && form.score() > stored.score(), "{form:?}");
+    (0..100).for_each(|_| form.apply(&rate(&[form, stored], &placed(&[1, 1]))[0]));
+    assert!((form.uncertainty - skill::SETTLED).abs() < 1e-9, "{form:?}");
+}
+
+#[test]
+fn a_win_never_costs_rating_and_a_last_place_never_gains_any() {
+    let ratings = [-400.0, 0.0, 24.0, 25.0, 60.0, 400.0];
+    for (ours, theirs) in ratings.iter().flat_map(|&a| ratings.map(|b| (a, b))) {
+        let forms = [ours, theirs].map(|rating| Form { rating, ..Form::default() });
+        let changes = rate(&forms, &placed(&[1, 2]));
+        assert!(changes[0].rating > -1e-9 && changes[1].rating < 1e-9, "{ours} {theirs}");
+    }
+}
+
+/// Seat 0 has beaten all. Nothing orders the rest, so nothing says which of the other two teams was second.
+#[test]
+fn teams_are_rated_against_those_that_their_best_is_known_to_have_beaten() {
+    let (first, all) = (Seats::first(1), Seats::first(6));
+    let fate = |seat: u8| Fate {
+        place: Some(seat.min(1) + 1),
+        team: Some(seat % 3),
+        pairs: Some(match seat {
+            0 => Pairs { ahead: Seats::NONE, behind: all - first },
+            _ => Pairs { ahead: first, behind: Seats::NONE },
+        }),
+        ..Fate::default()
+    };
+    let gains = gains(&Vec::from_iter((0..6).map(fate)));
+    assert!(gains[0] > 0.0 && gains[3] == gains[0], "{gains:?}");
+    assert!(gains[1] < 0.0 && [2, 4, 5].iter().all(|&it| gains[it] == gains[1]), "{gains:?}");
+}

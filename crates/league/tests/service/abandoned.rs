@@ -194,8 +194,8 @@ async fn a_runner_up_is_not_rated_last_because_those_behind_it_are_in_no_known_o
         crate::counting::all_leave_but(&race, 2).abandon(seat(3), Seats::NONE, Frame(3600), &[]);
     field.record(&race, &record).await.unwrap();
     field.until_rated(&race).await;
-    assert_eq!(field.moves(&race).await, "====");
-    assert_eq!(field.places(&race).await, "----");
+    assert_eq!(field.moves(&race).await, "++--");
+    assert_eq!(field.places(&race).await, "1233");
 }
 
 /// The finish was ruled, and too few were then left to sign its result.

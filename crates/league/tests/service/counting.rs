@@ -261,17 +261,17 @@ async fn nor_can_the_last_key_leave_the_winner_out_of_a_void() {
     }
 }
 
-/// Nothing orders the two friends of the cheater in seat 4. To rate the rest would make the runner-up a loser.
+/// Nothing orders the two friends of the cheater in seat 4. They are rated against the rest, and not against each other.
 #[tokio::test]
-async fn a_void_with_seats_in_no_known_order_costs_only_its_cheater() {
+async fn a_void_with_seats_in_no_known_order_is_rated_by_its_other_pairs() {
     let field = Field::open("--seats 5").await;
     let race = field.race().await;
     let notary = all_leave_but(&race, 3);
     let proof = notary.fork(seat(4));
     let void = notary.end(Outcome::Void { cheater: seat(4) }, Tally::default(), Some(proof));
     field.result(&race, &void).await.unwrap();
-    assert_eq!(field.places(&race).await, "-----");
-    assert_eq!(field.moves(&race).await, "====-");
+    assert_eq!(field.places(&race).await, "12335");
+    assert_eq!(field.moves(&race).await, "++---");
 }
 
 /// Those who left after the line have their places from the log. Seat 4 is the cheater.
@@ -303,7 +303,8 @@ async fn a_quitter_is_not_first_because_those_ahead_of_it_are_in_no_known_order(
     let proof = notary.fork(seat(2));
     let void = notary.end(Outcome::Void { cheater: seat(2) }, Tally::default(), Some(proof));
     field.result(&race, &void).await.unwrap();
-    assert_eq!(field.places(&race).await, "----");
+    assert_eq!(field.places(&race).await, "1143");
+    assert!(field.standings(&race).await.iter().all(|it| it.wins == 0));
 }
 
 /// Seat 3 never comes, and is removed. Seats 2 and 1 leave.
@@ -413,4 +414,109 @@ async fn a_seat_that_is_in_a_voids_standings_many_times_has_one_place() {
         .await
         .unwrap();
     assert_eq!(field.places(&race).await, "1234");
+}
+
+/// Seats 0 and 1 have won and left, and their result has a receipt.
+#[tokio::test]
+async fn the_last_two_cannot_undo_a_race_with_a_second_result() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    for new_lives in ["", "23"] {
+        let mut notary = all_leave_but(&race, 2);
+        order(new_lives).into_iter().for_each(|it| notary.admit(it, fresh_life()));
+        field.result(&race, &notary.finish(order("0123"))).await.unwrap();
+    }
+    assert!(field.moves(&race).await.starts_with('+'), "the winner has no win");
+}
+
+/// Seats 0 and 1 have come first and second, and left. Nothing orders the two friends of the cheater in seat 4.
+#[tokio::test]
+async fn a_winner_is_rated_though_some_behind_it_are_in_no_known_order() {
+    let field = Field::open("--seats 5").await;
+    let race = field.race().await;
+    let notary = all_leave_but(&race, 3);
+    let proof = notary.fork(seat(4));
+    let void = notary.end(Outcome::Void { cheater: seat(4) }, Tally::default(), Some(proof));
+    field.result(&race, &void).await.unwrap();
+    assert!(field.moves(&race).await.starts_with("++"), "they gain nothing");
+}
+
+/// Seats 0 and 1 came first and second, and left. The last two sign two results in one round, and are named for it.
+#[tokio::test]
+async fn a_runner_up_loses_nothing_when_the_last_two_are_named_for_two_results() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    for ranking in ["0123", "0132"] {
+        field.result(&race, &all_leave_but(&race, 2).finish(order(ranking))).await.unwrap();
+    }
+    assert_eq!(field.moves(&race).await, "++--");
+    assert_eq!(field.places(&race).await, "1233");
+    let wins_and_fines = |it: &skidline_league_client::Standing| (it.wins, it.fine > 0.0);
+    let standings = Vec::from_iter(field.standings(&race).await.iter().map(wins_and_fines));
+    assert_eq!(standings, [(1, false), (0, false), (0, true), (0, true)]);
+}
+
+/// In each race a throwaway key signs two inputs before the first checkpoint, so the void has no standings.
+#[tokio::test]
+async fn a_friend_gains_nothing_by_races_that_are_void_before_anyone_drives() {
+    let field = Field::open("--seats 8").await;
+    let friend = fresh_key();
+    let mut score = 0.0;
+    for _ in 0..10 {
+        let race = field.race_of(&[vec![friend.clone()], keys(7)].concat()).await;
+        let at = race.roster.seat_of(&friend.public()).unwrap().index();
+        let (notary, cheater) = (race.start(), seat((at + 1) % 8));
+        let proof = notary.fork(cheater);
+        let void = notary.end(Outcome::Void { cheater }, Tally::default(), Some(proof));
+        field.result(&race, &void).await.unwrap();
+        score = field.standings(&race).await[at].score;
+    }
+    assert!(score < 1e-6, "it has a score of {score:.1} without a race");
+}
+
+/// The log has no finisher, and nothing orders the two who stayed.
+#[tokio::test]
+async fn a_void_with_no_standings_and_no_finisher_costs_only_its_cheater() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.rule(removal(seat(3), None));
+    let proof = notary.fork(seat(2));
+    let void = notary.end(Outcome::Void { cheater: seat(2) }, Tally::default(), Some(proof));
+    field.result(&race, &void).await.unwrap();
+    assert_eq!(field.places(&race).await, "----");
+    assert_eq!(field.moves(&race).await, "==-=");
+}
+
+/// Its seat was cut off at the finish, and held the proof that the rest never saw.
+#[tokio::test]
+async fn a_proof_in_a_record_fines_its_cheater_whether_it_comes_before_the_result_or_after() {
+    let field = Field::open("--seats 4").await;
+    let clean = field.race().await;
+    field.result(&clean, &clean.start().finish(order("0123"))).await.unwrap();
+    for comes_first in [true, false] {
+        let race = field.race().await;
+        let record =
+            race.start().record(seat(3), Seats::NONE, None, Some(race.start().fork(seat(0))));
+        if comes_first {
+            field.record(&race, &record).await.unwrap();
+        }
+        field.result(&race, &race.start().finish(order("0123"))).await.unwrap();
+        assert_eq!(field.record(&race, &record).await.unwrap().state, RaceState::Finished);
+        only_fines(&field, (&race, &clean), "0").await;
+    }
+}
+
+/// `race` has done to each seat just what `clean` did, but that the `cheaters` are fined, barred and have no win.
+pub async fn only_fines(field: &Field, (race, clean): (&Race, &Race), cheaters: &str) {
+    assert_eq!(field.places(race).await, field.places(clean).await);
+    let both = field.standings(race).await.into_iter().zip(field.standings(clean).await);
+    for (seat, (it, clean)) in race.roster.seats().iter().zip(both) {
+        let has_cheated = seats(cheaters).contains(seat);
+        assert!(
+            (it.rating - clean.rating).abs() + (it.uncertainty - clean.uncertainty).abs() < 1e-9
+        );
+        assert_eq!((it.fine > 0.0, it.barred_until > 0), (has_cheated, has_cheated), "{seat}");
+        assert_eq!((it.races, it.wins), (clean.races, if has_cheated { 0 } else { clean.wins }));
+    }
 }

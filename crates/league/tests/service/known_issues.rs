@@ -265,30 +265,3 @@ async fn a_request_is_good_once_though_the_database_goes_back_under_running_copi
     };
     assert_ne!(again, 204, "known issue L28: it is carried out twice");
 }
-
-/// Seats 0 and 1 have won and left, and their result has a receipt.
-#[tokio::test]
-#[should_panic(expected = "known issue L22")]
-async fn the_last_two_cannot_undo_a_race_with_a_second_result() {
-    let field = Field::open("--seats 4").await;
-    let race = field.race().await;
-    for new_lives in ["", "23"] {
-        let mut notary = all_leave_but(&race, 2);
-        order(new_lives).into_iter().for_each(|it| notary.admit(it, fresh_life()));
-        field.result(&race, &notary.finish(order("0123"))).await.unwrap();
-    }
-    assert!(field.moves(&race).await.starts_with('+'), "known issue L22: the winner has no win");
-}
-
-/// Seats 0 and 1 have come first and second, and left. Nothing orders the two friends of the cheater in seat 4.
-#[tokio::test]
-#[should_panic(expected = "known issue L30")]
-async fn a_winner_is_rated_though_some_behind_it_are_in_no_known_order() {
-    let field = Field::open("--seats 5").await;
-    let race = field.race().await;
-    let notary = all_leave_but(&race, 3);
-    let proof = notary.fork(seat(4));
-    let void = notary.end(Outcome::Void { cheater: seat(4) }, Tally::default(), Some(proof));
-    field.result(&race, &void).await.unwrap();
-    assert!(field.moves(&race).await.starts_with("++"), "known issue L30: they gain nothing");
-}

@@ -64,7 +64,7 @@ fn is_shown(race: &[Did], standings: &[Seat], cheaters: Seats, one: Seat, other:
 }
 
 #[test]
-fn a_race_is_rated_just_if_its_papers_order_every_pair_and_then_in_that_order() {
+fn the_pairs_that_the_papers_order_are_rated_if_they_are_all_or_there_is_a_finisher() {
     let seats = Seats::first(SEATS);
     let all = Vec::from_iter(seats);
     let mut deeds = vec![Quit, NeverCome];
@@ -81,9 +81,12 @@ fn a_race_is_rated_just_if_its_papers_order_every_pair_and_then_in_that_order() 
                 let is_ahead = |a, b| a != b && is_shown(&race, meant, cheaters, a, b);
                 let is_ordered = |a, b| a == b || is_ahead(a, b) || is_ahead(b, a);
                 let is_known = showed_up.iter().all(|a| showed_up.iter().all(|b| is_ordered(a, b)));
+                let is_rated = is_known || race.iter().any(|it| matches!(it, Leave { .. }));
                 let place = |seat| {
                     let ahead = showed_up.filter(|it| is_ahead(it, seat)).len() as u8;
-                    (is_known && showed_up.contains(seat)).then_some(ahead + 1)
+                    let has_a_rival = showed_up.without(seat).iter().any(|it| is_ordered(seat, it));
+                    let is_placed = is_known || is_rated && has_a_rival;
+                    (is_placed && showed_up.contains(seat)).then_some(ahead + 1)
                 };
                 let fates =
                     as_it_stood(seats, showed_up, ranking, (&removed, &finishers), cheaters);
@@ -91,6 +94,15 @@ fn a_race_is_rated_just_if_its_papers_order_every_pair_and_then_in_that_order() 
                     fates.iter().map(|it| it.place).eq(seats.iter().map(place)),
                     "{race:?} with {ranking:?} and cheaters {cheaters:?} gives {fates:?}"
                 );
+                for (a, b) in
+                    seats.iter().flat_map(|a| seats.without(a).iter().map(move |b| (a, b)))
+                {
+                    let counts = is_rated && showed_up.contains(a) && showed_up.contains(b);
+                    let due =
+                        (counts && is_ordered(a, b)).then(|| is_ahead(b, a).cmp(&is_ahead(a, b)));
+                    let rated = fates[a.index()].against(b.index(), &fates[b.index()]);
+                    assert_eq!(rated, due, "{race:?} {ranking:?} {cheaters:?}: {a} and {b}");
+                }
                 assert_eq!(seats.filter(|it| fates[it.index()].blame > 0.0), cheaters);
             }
         }
