@@ -416,10 +416,11 @@ async def upgrade_beside_a_filing(rig):
     pg = Postgres(rig)
     copy = await rig.copy("--database", pg.url())
     copy.kill()
-    added = dict(tickets="held_until origin", races="lost", players="undone", league="up_at up_since down_until")
+    added = dict(tickets="held_until origin only_via", races="lost", players="undone", placings="is_partial fate")
+    added |= dict(league="up_at up_since down_until")
     for table, columns in added.items():
         pg.select("; ".join(f"ALTER TABLE {table} DROP COLUMN IF EXISTS {it}" for it in columns.split()))
-    pg.select("DROP TABLE IF EXISTS handouts; DELETE FROM _sqlx_migrations WHERE version > 1")
+    pg.select("DROP TABLE IF EXISTS handouts, names; DELETE FROM _sqlx_migrations WHERE version > 1")
     with closing(psycopg2.connect(pg.url())) as filing:
         filing.cursor().execute("SELECT * FROM races FOR UPDATE")
         copy.spawn()
@@ -523,6 +524,93 @@ async def paused_start(rig):
     other = Copy(rig, paused.data, "--database", pg.url())
     other.spawn()
     await until(lambda: is_healthy(other), "the other copy never serves")
+
+
+@case
+async def switched_postgres(rig):
+    """The database's address leads for a while to a server that only reads, as in a planned switch. A copy soon serves again."""
+    old, new = Postgres(rig), Postgres(rig)
+    line = await Line(old.port).open()
+    copy = await rig.copy("--rate", 100000, "--database", old.url(line.port))
+    await finished(copy, 4)
+    for is_restarted in (True, False):
+        old.run("pg_ctl", "-m", "fast", "stop"), new.run("pg_ctl", "-m", "immediate", "stop")
+        shutil.rmtree(new.data / "pg")
+        subprocess.run(["cp", "-a", old.data / "pg", new.data / "pg"], check=True)
+        if is_restarted:
+            (old.data / "pg/standby.signal").touch()
+        await asyncio.gather(*(asyncio.to_thread(it.start) for it in (old, new)))
+        if not is_restarted:
+            await until(lambda: is_healthy(copy), "it does not find the old primary")
+            old.select("ALTER SYSTEM SET default_transaction_read_only = on"), old.select("SELECT pg_reload_conf()")
+        await asyncio.sleep(3)
+        assert not await is_healthy(copy)
+        line.to, old, new = new.port, new, old
+
+        async def is_always_healthy():
+            return all([await is_healthy(copy) for _ in range(40)])
+
+        await until(is_always_healthy, "it keeps connections that only read", 30)
+        await finished(copy, 4)
+
+
+@case
+async def crowd_takes_the_files(rig):
+    """More players come than a copy may open files, while PostgreSQL is down. The copy finds it again though they stay."""
+    pg = Postgres(rig)
+    copy = Copy(rig, rig.work / "league", "--rate", 100000, "--database", pg.url())
+    copy.prefix = ["prlimit", "--nofile=300"]
+    await copy.start()
+    pg.run("pg_ctl", "-m", "immediate", "stop")
+    # The balancer keeps this connection.
+    assert (await copy.get("/health"))[0] == 503
+    crowd = [await asyncio.open_connection("127.0.0.1", copy.port) for _ in range(400)]
+    await asyncio.sleep(1)
+    await asyncio.to_thread(pg.start)
+    # The league lets a silent connection go after 30 s.
+    await until(lambda: is_healthy(copy), "it can't connect to its database", 15)
+    [writer.close() for _, writer in crowd]
+    await finished(copy, 1)
+
+
+@case
+async def slow_pages(rig):
+    """Pages that hold every connection of theirs don't have a copy taken out of service."""
+    pg = Postgres(rig)
+    copy = await rig.copy("--rate", 100000, "--database", pg.url())
+    with closing(psycopg2.connect(pg.url())) as holder:
+        holder.cursor().execute("LOCK TABLE links")
+        pages = asyncio.gather(*(copy.get("/") for _ in range(40)))
+        await until(lambda: len(pg.select("SELECT pid FROM pg_locks WHERE NOT granted")) >= 4, "no page waits")
+        assert await is_healthy(copy)
+    await pages
+
+
+@case
+async def check_that_a_page_suggests(rig):
+    """Whatever became of a race, the files that its page offers pass the commands that it gives."""
+    copy = await rig.copy("--rate", 100000, *QUICK)
+    endings = dict(
+        finished=lambda it: [it.start().finish(ORDER)],
+        void=lambda it: [it.start().end({"void": {"cheater": 3}}).result(it.start().proof(3))],
+        abandoned=lambda it: [it.start().record(seat, [], it.start().certificate(120, ORDER)) for seat in (0, 1)],
+        conflict=lambda it: [it.start().finish(ORDER), it.start().finish(ORDER[::-1])],
+    )
+    for state, ending in endings.items():
+        race = await copy.race(keys(8))
+        papers = ending(race)
+        for paper in papers:
+            await insist(copy, race, paper)
+        await until(lambda: is_in(copy, race.id, state), f"it is not {state}")
+        page = (await copy.get(f"/races/{race.id}"))[1]
+        for link, name in re.findall(r'href="\.\.([^"]*)" download="([^"]*)"', page):
+            async with rig.http.get(copy.url + link) as answer:
+                (rig.work / name).write_bytes(await answer.read())
+        commands = re.findall(r"skidline (verify .*)", page)
+        assert len(commands) == len(papers), page
+        for command in commands:
+            status, said = await rig.program(rig.binary, *command.split())
+            assert status == 0, (state, command, said)
 
 
 @case

@@ -66,7 +66,7 @@ class Copy:
 
     def __init__(self, rig, data, *flags, env=None):
         self.rig, self.data, self.flags, self.env = rig, Path(data), [str(it) for it in flags], env or {}
-        self.port, self.process = free_port(), None
+        self.port, self.process, self.prefix = free_port(), None, []
         self.url, self.log = f"http://127.0.0.1:{self.port}", rig.work / f"copy-{self.port}.log"
         rig.cleanups.append(self.kill)
 
@@ -74,7 +74,7 @@ class Copy:
         command = [self.rig.binary, "league", "--listen", f"127.0.0.1:{self.port}", "--data", self.data, *self.flags]
         with open(self.log, "ab") as log:
             env = os.environ | {"TOKIO_WORKER_THREADS": "3"} | self.env
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=env)
+            self.process = subprocess.Popen(self.prefix + command, stdout=log, stderr=log, env=env)
 
     async def start(self):
         self.spawn()

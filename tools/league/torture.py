@@ -23,7 +23,7 @@ FRESH = dict(rating=25.0, uncertainty=25 / 3, fine=0.0, suspicion=0.1, races=0, 
 
 def changes(forms, places):
     """As docs/league.md and journal/ratings.md put it, for each seat: of the rating and of the uncertainty."""
-    out, spread = [], lambda it: math.hypot(it["uncertainty"], 25 / 6)
+    out, spread = [], lambda it: math.hypot(it["uncertainty"], 3.5)
     for me, place in zip(forms, places):
         rivals = [(it, its) for it, its in zip(forms, places) if it is not me and place and its]
         weights = {step * 0.4: math.exp(-((step * 0.4) ** 2) / 2) for step in range(-10, 11)}
@@ -35,8 +35,9 @@ def changes(forms, places):
         mean = sum(z * it for z, it in weights.items()) / sum(weights.values())
         variance = sum((z - mean) ** 2 * it for z, it in weights.items()) / sum(weights.values())
         gain = me["uncertainty"] ** 2 / spread(me)
-        uncertainty = max(2.5, math.sqrt(me["uncertainty"] ** 2 - 0.08 * gain**2 * (1 - variance)))
-        out.append((0.25 * gain * mean, uncertainty - me["uncertainty"]) if rivals else (0, 0))
+        shared = min(1, sum(it["uncertainty"] ** 2 for it, _ in rivals) / max(1, len(rivals)) / me["uncertainty"] ** 2)
+        uncertainty = max(3, math.sqrt(me["uncertainty"] ** 2 - (1 - 0.92 * shared) * gain**2 * (1 - variance)))
+        out.append(((1 - 0.75 * shared) * gain * mean, uncertainty - me["uncertainty"]) if rivals else (0, 0))
     return out
 
 

@@ -20,6 +20,6 @@ pub use messages::{
     Wait, paper_id,
 };
 pub use pause::Pause;
-pub use public::{Leaderboard, Placing, PlayerPage, RacePage, Standing};
+pub use public::{KeptPaper, Leaderboard, PaperKind, Placing, PlayerPage, RacePage, Standing};
 pub use saved::{Paper, save_call};
 pub use signing::{Credentials, Sealed, Signed, unix_ms};

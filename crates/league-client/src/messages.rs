@@ -42,6 +42,10 @@ pub struct Entry {
     pub delays: BTreeMap<String, u16>,
     /// How rivals reach the player, in any form that the game likes. Only they are told it.
     pub address: String,
+    /// If there is only one way to reach the player, such as the relay that it hides behind, a name for that of up to 200 bytes.
+    /// Players who name different ones are never matched.
+    #[serde(default)]
+    pub only_via: Option<String>,
     /// Handed on to the studio's accounts, and not kept.
     #[serde(default)]
     pub token: Option<String>,

@@ -17,7 +17,7 @@ pub struct Standing {
     pub score: f64,
     pub rating: f64,
     pub uncertainty: f64,
-    /// For wrecking races. It shrinks with each race that counts.
+    /// For proved cheating. It shrinks with each race that counts.
     pub fine: f64,
     /// The races that count.
     pub races: i64,
@@ -41,6 +41,9 @@ pub struct Placing {
     pub key: PublicKey,
     /// From 1. None if the race was not rated for this player.
     pub place: Option<i64>,
+    /// Its order with some rivals is not known, so its place is only the best that it can have had, and is no win.
+    #[serde(default)]
+    pub is_partial: bool,
     /// 1 for a proved cheater, and otherwise 0. The last release also shared it out among the players of an abandoned race.
     pub blame: f64,
     /// Such as `no_show` or `cheated`, or empty.
@@ -68,7 +71,33 @@ pub struct RacePage {
     pub state: RaceState,
     /// When it came to be in that state, in milliseconds of Unix time.
     pub since: i64,
+    /// While it is open, when it should be over.
+    #[serde(default)]
+    pub due: i64,
     pub placings: Vec<Placing>,
     /// Each with the seat that offered it.
     pub links: Vec<(usize, Link)>,
+}
+
+/// A paper that the league keeps. `/v1/races/{race}/papers/{name}` is its file.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeptPaper {
+    pub name: String,
+    pub kind: PaperKind,
+    /// It is the result that counts.
+    pub counts: bool,
+    /// The seats that signed it.
+    pub signers: Vec<usize>,
+    /// The seats that it shows to have been removed from the race.
+    pub removed: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PaperKind {
+    Result,
+    /// A record of abandonment.
+    Abandonment,
+    /// Of two inputs for one frame.
+    Proof,
 }

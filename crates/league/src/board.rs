@@ -1,16 +1,22 @@
 //! What anyone may read, as JSON or as a page.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::Value;
-use skidline_league_client::{Leaderboard, Link, Placing, PlayerPage, RacePage, Standing};
+use skidline_league_client::{
+    KeptPaper, Leaderboard, Link, PaperKind, Placing, PlayerPage, RacePage, Standing,
+};
 use skidline_sync::PublicKey;
 
-use crate::database::{Database, list};
+use crate::database::{Database, json, list};
+use crate::rating::Change;
 use crate::tables::{self, Paper, Player, Race};
 
-const PLACINGS: &str =
-    "SELECT race, key, place, blame, note, rating AS change, fine, at FROM placings";
+const PLACINGS: &str = "SELECT * FROM placings";
+const MOST_FOUND: u32 = 50;
 
 /// The last row of a page of the leaderboard. Unlike an offset, it costs the same at any depth.
 pub struct Cursor {
@@ -63,7 +69,7 @@ pub async fn player(database: &Database, key: &PublicKey) -> Result<Option<Playe
     let sql = format!("{PLACINGS} WHERE key = $1 ORDER BY race DESC LIMIT 50");
     Ok(Some(PlayerPage {
         standing: standing(rank, player),
-        placings: connection.select(&sql, [key]).await?,
+        placings: connection.select(&sql, [key]).await?.into_iter().map(placing).collect(),
     }))
 }
 
@@ -73,10 +79,11 @@ pub async fn races(database: &Database, ids: &[String]) -> Result<Vec<RacePage>>
     let sql = "SELECT * FROM races WHERE id IN LIST($1) ORDER BY id DESC";
     let races: Vec<Race> = connection.select(sql, [list(ids)]).await?;
     let sql = format!("{PLACINGS} WHERE race IN LIST($1)");
-    let placings: Vec<Placing> = connection.select(&sql, [list(ids)]).await?;
+    let placings =
+        Vec::from_iter(connection.select(&sql, [list(ids)]).await?.into_iter().map(placing));
     let sql = "SELECT * FROM links WHERE race IN LIST($1) ORDER BY seat, kind";
     let links: Vec<tables::Link> = connection.select(sql, [list(ids)]).await?;
-    let page = |Race { id, roster, names, state, since, .. }| {
+    let page = |Race { id, roster, names, state, since, due, .. }| {
         let link = |it: &tables::Link| (it.seat, Link { kind: it.kind, url: it.url.clone() });
         Ok(RacePage {
             roster: serde_json::from_str(&roster)?,
@@ -85,6 +92,7 @@ pub async fn races(database: &Database, ids: &[String]) -> Result<Vec<RacePage>>
             names,
             state,
             since,
+            due,
         })
     };
     races.into_iter().map(page).collect()
@@ -102,12 +110,88 @@ pub async fn latest(database: &Database) -> Result<Vec<RacePage>> {
     races(database, &Vec::from_iter(ids.into_iter().map(|it| it.id))).await
 }
 
-/// The file of the first result, for `skidline verify`.
+/// The file of the result that counts, for `skidline verify`.
 pub async fn result(database: &Database, id: &str) -> Result<Option<String>> {
     let sql = "SELECT papers.* FROM races JOIN papers ON race = id AND slot = result WHERE id = $1";
     let mut papers: Vec<Paper> =
         database.connect_for_request().await?.select(sql, [id.into()]).await?;
     Ok(papers.pop().map(|it| it.file))
+}
+
+pub async fn roster(database: &Database, id: &str) -> Result<Option<String>> {
+    let sql = "SELECT * FROM races WHERE id = $1";
+    let mut races: Vec<Race> =
+        database.connect_for_request().await?.select(sql, [id.into()]).await?;
+    Ok(races.pop().map(|it| it.roster))
+}
+
+pub async fn paper(database: &Database, id: &str, name: &str) -> Result<Option<String>> {
+    let sql = "SELECT * FROM papers WHERE race = $1 AND slot = $2";
+    let mut papers: Vec<Paper> =
+        database.connect_for_request().await?.select(sql, [id.into(), name.into()]).await?;
+    Ok(papers.pop().map(|it| it.file))
+}
+
+/// What a race's papers say of themselves, in the fields that those of all versions have.
+pub async fn papers(database: &Database, id: &str) -> Result<Vec<KeptPaper>> {
+    #[derive(Deserialize)]
+    struct Row {
+        slot: String,
+        file: String,
+        result: Option<String>,
+    }
+    #[derive(Deserialize)]
+    struct File {
+        statement: Option<String>,
+        abandonment: Option<String>,
+        #[serde(default)]
+        signatures: BTreeMap<usize, IgnoredAny>,
+    }
+    let read = |Row { slot, file, result }| {
+        let File { statement, abandonment, signatures } = serde_json::from_str(&file)?;
+        let (kind, text) = match (statement, abandonment) {
+            (Some(text), _) => (PaperKind::Result, serde_json::from_str(&text)?),
+            (_, Some(text)) => (PaperKind::Abandonment, serde_json::from_str(&text)?),
+            _ => (PaperKind::Proof, Value::Null),
+        };
+        let by = usize::deserialize(&text["account"]["seat"]).ok();
+        Ok(KeptPaper {
+            counts: result.as_ref() == Some(&slot),
+            name: slot,
+            kind,
+            signers: signatures.into_keys().chain(by).collect(),
+            removed: Vec::deserialize(&text["removed"]).unwrap_or_default(),
+        })
+    };
+    let sql =
+        "SELECT slot, file, result FROM races JOIN papers ON race = id WHERE id = $1 ORDER BY slot";
+    let rows: Vec<Row> = database.connect_for_request().await?.select(sql, [id.into()]).await?;
+    rows.into_iter().map(read).collect()
+}
+
+/// Some of the players whose name or key begins with `text`, the best first.
+pub async fn search(database: &Database, text: &str) -> Result<Vec<Standing>> {
+    let text = text.trim().replace(char::is_control, "").to_ascii_lowercase();
+    let sql = "SELECT * FROM players WHERE key IN (
+        SELECT key FROM (SELECT key FROM names WHERE name >= $1 AND name < $2 ORDER BY name LIMIT $3) AS named
+        UNION SELECT key FROM (SELECT key FROM players WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3) AS keyed
+        ) ORDER BY score DESC";
+    let parameters =
+        [text.clone().into(), format!("{text}{}", char::MAX).into(), MOST_FOUND.into()];
+    let players: Vec<Player> =
+        database.connect_for_request().await?.select(sql, parameters).await?;
+    // A name may have been changed since, and a few letters are the start of many a key.
+    let is_meant = |it: &Player| {
+        it.name.to_ascii_lowercase().starts_with(&text)
+            || text.len() >= 6 && it.key.to_string().starts_with(&text)
+    };
+    Ok(players.into_iter().filter(is_meant).map(|it| standing(None, it)).collect())
+}
+
+fn placing(tables::Placing { race, key, note, change, at, .. }: tables::Placing) -> Placing {
+    let Change { place, is_partial, blame, rating, fine, .. } = change;
+    let (place, note) = (place.map(i64::from), json(&note).trim_matches('"').into());
+    Placing { race, key, place, is_partial, blame, note, change: rating, fine, at }
 }
 
 fn standing(

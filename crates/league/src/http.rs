@@ -20,6 +20,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tower_layer::Layer;
 
@@ -32,19 +33,24 @@ const IDLE: Duration = Duration::from_secs(30);
 /// An address may have as many connections as it may make requests in this many seconds.
 const CONNECTION_SECONDS: u64 = 4;
 
+/// The open files that are kept from clients, for the database and all else.
+const SPARE_FILES: u64 = 100;
+
 type Shared = State<Arc<League>>;
 
 /// Not `axum::serve`, which would let one client hold any number of silent connections for ever.
 pub async fn serve(league: Arc<League>, listener: TcpListener) -> Infallible {
     let router: Router = api::router()
         .merge(pages::router())
-        .fallback(async || Refusal::Unknown("path"))
+        .fallback(pages::nowhere)
         .layer(middleware::from_fn_with_state(league.clone(), attend))
         .with_state(league.clone());
     let most = u64::from(league.settings.rate.get()) * CONNECTION_SECONDS;
     let (mut connections, mut open) = (JoinSet::new(), HashMap::<IpAddr, u64>::new());
-    let mut owners = HashMap::new();
+    let (mut owners, room) = (HashMap::new(), Arc::new(Semaphore::new(room_for_clients(&league))));
     loop {
+        // The rest wait their turn in the listener's backlog.
+        let place = room.clone().acquire_owned().await;
         let Ok((stream, from)) = listener.accept().await else {
             // Out of file descriptors, most likely.
             tokio::time::sleep(Duration::from_millis(50)).await;
@@ -66,12 +72,21 @@ pub async fn serve(league: Arc<League>, listener: TcpListener) -> Infallible {
         let _ = stream.set_nodelay(true);
         let service = TowerToHyperService::new(Extension(client).layer(router.clone()));
         let task = connections.spawn(async move {
+            let _place = place;
             let mut http = http1::Builder::new();
             http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(64 << 10);
             let _the_clients_affair = http.serve_connection(TokioIo::new(stream), service).await;
         });
         owners.insert(task.id(), client);
     }
+}
+
+/// A copy whose clients had taken every file could not connect to its database again.
+fn room_for_clients(league: &League) -> usize {
+    let files = rlimit::increase_nofile_limit(u64::MAX).unwrap_or(u64::MAX);
+    // Each may have the accounts asked.
+    let each = if league.settings.accounts.is_some() { 2 } else { 1 };
+    (files.saturating_sub(SPARE_FILES) / each).clamp(1, 1 << 24) as usize
 }
 
 /// Round every request: its client's limit before, and the metrics after.

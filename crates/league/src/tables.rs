@@ -81,6 +81,14 @@ impl Player {
     }
 }
 
+/// A name that a player has had, with ASCII in lower case, for the search.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Name {
+    pub name: String,
+    pub key: PublicKey,
+}
+table!(Name, "names", "name, key",);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Race {
     /// It begins with the time at which it was made: see [`Race::id_at`].
@@ -202,8 +210,10 @@ pub struct Ticket {
     pub held_until: i64,
     /// A hash of the address that it was asked for from.
     pub origin: Bytes<4>,
+    /// As in its entry.
+    pub only_via: Option<String>,
 }
-table!(Ticket, "tickets", "key", life name build delays address rating met since expires race held_until origin);
+table!(Ticket, "tickets", "key", life name build delays address rating met since expires race held_until origin only_via);
 
 /// This player was given its call in time for the start.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

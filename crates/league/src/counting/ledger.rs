@@ -19,7 +19,7 @@ use crate::database::{Database, Transaction, json, list};
 use crate::metrics::Metrics;
 use crate::rating::{Change, Form, Note, rate};
 use crate::refusal::Refusal;
-use crate::tables::{Handout, Paper, Placing, Player, Race, face};
+use crate::tables::{Handout, Name, Paper, Placing, Player, Race, face};
 
 /// Liars who hold a quorum could sign any number.
 const MOST_RESULTS: usize = 3;
@@ -102,6 +102,7 @@ pub async fn file(
     cases.retain(|_, it| !it.is_to_rate || it.keys.iter().all(|key| players.contains_key(key)));
     let handouts = handouts(&mut transaction, &cases).await?;
 
+    let old_names = BTreeMap::from_iter(players.values().map(|it| (it.key, it.name.clone())));
     let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
     for case in cases.values_mut().filter(|it| it.is_to_rate || !it.new_slots.is_empty()) {
         if case.is_to_rate {
@@ -117,7 +118,11 @@ pub async fn file(
         races.push(case.race.clone());
     }
     let rated = BTreeSet::from_iter(placings.iter().map(|it| it.key));
-    transaction.put(&Vec::from_iter(rated.iter().filter_map(|key| players.remove(key)))).await?;
+    let rated = Vec::from_iter(rated.iter().filter_map(|key| players.remove(key)));
+    let renamed = rated.iter().filter(|it| old_names.get(&it.key) != Some(&it.name));
+    let names = renamed.map(|it| Name { name: it.name.to_ascii_lowercase(), key: it.key });
+    transaction.put(&rated).await?;
+    transaction.insert::<_, Value>(&Vec::from_iter(names), "NOTHING").await?;
     transaction.put(&papers).await?;
     transaction.put(&placings).await?;
     transaction.put(&races).await?;

@@ -9,8 +9,8 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router, routing};
 use serde::Deserialize;
 use skidline_league_client::{
-    About, Call, Entry, Leaderboard, Link, Lost, MOST_RECEIPTS, PlayerPage, Problem, RacePage,
-    Receipt, Signed, Wait, unix_ms,
+    About, Call, Entry, KeptPaper, Leaderboard, Link, Lost, MOST_RECEIPTS, PlayerPage, Problem,
+    RacePage, Receipt, Signed, Wait, unix_ms,
 };
 use skidline_sync::PROTOCOL_VERSION;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
@@ -52,6 +52,9 @@ pub fn router() -> Router<Arc<League>> {
         .routes(routes!(leaderboard))
         .routes(routes!(player))
         .routes(routes!(race))
+        .routes(routes!(roster))
+        .routes(routes!(papers))
+        .routes(routes!(paper))
         .routes(routes!(health))
         .routes(routes!(metrics))
         .split_for_parts();
@@ -243,12 +246,40 @@ async fn result(State(league): Shared, Path(race): Path<String>) -> Result<Respo
     Ok((JSON, file.ok_or(Refusal::Unknown("result"))?).into_response())
 }
 
+/// The race's `roster.json`, for `skidline verify`.
+#[utoipa::path(get, path = "/v1/races/{race}/roster", params(("race" = String, Path)),
+    responses((status = 200, body = Object), (status = "4XX", body = Problem)))]
+async fn roster(State(league): Shared, Path(race): Path<String>) -> Result<Response, Refusal> {
+    let file = league.fetch(board::roster(&league.database, &race_id(race)?)).await?;
+    Ok((JSON, file.ok_or(Refusal::Unknown("race"))?).into_response())
+}
+
+/// Every result, record and proof that the league keeps of a race.
+#[utoipa::path(get, path = "/v1/races/{race}/papers", params(("race" = String, Path)),
+    responses((status = 200, body = Vec<KeptPaper>), (status = "4XX", body = Problem)))]
+pub async fn papers(
+    State(league): Shared,
+    Path(race): Path<String>,
+) -> Result<Json<Vec<KeptPaper>>, Refusal> {
+    league.fetch(board::papers(&league.database, &race_id(race)?)).await.map(Json)
+}
+
+/// The file of one of those.
+#[utoipa::path(get, path = "/v1/races/{race}/papers/{name}", params(("race" = String, Path), ("name" = String, Path)),
+    responses((status = 200, body = Object), (status = "4XX", body = Problem)))]
+async fn paper(
+    State(league): Shared,
+    Path((race, name)): Path<(String, String)>,
+) -> Result<Response, Refusal> {
+    let name = name.replace(char::is_control, "?");
+    let file = league.fetch(board::paper(&league.database, &race_id(race)?, &name)).await?;
+    Ok((JSON, file.ok_or(Refusal::Unknown("paper"))?).into_response())
+}
+
 /// Whether this copy can read the league's database, and write to it.
 #[utoipa::path(get, path = "/health", responses((status = 200, body = String), (status = 503, body = Problem)))]
 async fn health(State(league): Shared) -> Result<&'static str, Refusal> {
-    let read = league.fetch(async {
-        league.database.connect_for_request().await?.run("SELECT id FROM league", []).await
-    });
+    let read = league.fetch(league.database.try_a_read());
     tokio::try_join!(read, league.gate.try_a_write())?;
     Ok("ok\n")
 }

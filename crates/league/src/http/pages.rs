@@ -1,14 +1,18 @@
 //! The routes for people: the same facts as the API gives, as plain HTML. `maud` escapes all that players have typed.
 
+mod race;
+
 use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
+use axum::http::Uri;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
+use serde::Deserialize;
 use skidline_league_client::{
-    Leaderboard, LinkKind, Placing, PlayerPage, RacePage, RaceState, unix_ms,
+    Leaderboard, LinkKind, Placing, PlayerPage, RacePage, RaceState, Standing, unix_ms,
 };
 use skidline_sync::PublicKey;
 
@@ -23,7 +27,17 @@ pub fn router() -> Router<Arc<League>> {
     Router::new()
         .route("/", get(front))
         .route("/players/{key}", get(player))
-        .route("/races/{race}", get(race))
+        .route("/players", get(search))
+        .route("/races/{race}", get(race::show))
+}
+
+/// The answer for a path that there is not: to a program under `/v1`, and otherwise to a person.
+pub async fn nowhere(uri: Uri) -> Response {
+    if uri.path().starts_with("/v1/") {
+        return Refusal::Unknown("path").into_response();
+    }
+    let root = "../".repeat(uri.path().matches('/').count().saturating_sub(1).min(32));
+    page(&root, "Not found", Err(Refusal::Unknown("page")))
 }
 
 async fn front(league: Shared, paging: Query<api::Paging>) -> Response {
@@ -32,21 +46,8 @@ async fn front(league: Shared, paging: Query<api::Paging>) -> Response {
         let Json(Leaderboard { players, next }) = api::leaderboard(league, paging).await?;
         Ok(html! {
             h1 { "Leaderboard" }
-            p.faint { "A score is a rating less three times its uncertainty, and less any fine for wrecking races." }
-            @if players.is_empty() { p { "No race has been counted yet." } } @else {
-                table {
-                    tr { th.number { "#" } th { "Player" } th.number { "Score" } th.number.wide { "Rating" }
-                         th.number { "Races" } th.number { "Wins" } }
-                    @for it in &players { tr {
-                        td.number { (it.rank.unwrap_or(0)) }
-                        td { (name("", &it.key, &it.name)) }
-                        td.number { b { (format!("{:.1}", it.score)) } }
-                        td.number.wide { (format!("{:.1} ± {:.1}", it.rating, it.uncertainty)) }
-                        td.number { (it.races) }
-                        td.number { (it.wins) }
-                    } }
-                }
-            }
+            p.faint { "A score is a rating less three times its uncertainty, and less any fine for proved cheating." }
+            @if players.is_empty() { p { "No race has been counted yet." } } @else { (standings(&players)) }
             @if let Some(next) = next { p { a href={ "?after=" (next) } { "Next page" } } }
             @if !races.is_empty() {
                 h2 { "Latest races" }
@@ -54,7 +55,7 @@ async fn front(league: Shared, paging: Query<api::Paging>) -> Response {
                     tr { th { "Race" } th { "State" } th.wide { "When" } th { "Watch" } }
                     @for it in &races { tr {
                         td { (race_link("", it.roster.race())) " " small.wide { (it.names.len()) " players" } }
-                        td { (state(it.state).0) }
+                        td { (state(it)) }
                         td.wide { (ago(it.since)) }
                         td { @for (_, link) in links(it).take(1) { (link) } }
                     } }
@@ -63,6 +64,40 @@ async fn front(league: Shared, paging: Query<api::Paging>) -> Response {
         })
     };
     page("", "Leaderboard", body.await)
+}
+
+#[derive(Deserialize)]
+struct Search {
+    #[serde(default)]
+    q: String,
+}
+
+async fn search(State(league): Shared, Query(Search { q }): Query<Search>) -> Response {
+    let body = |players: Vec<Standing>| {
+        html! {
+            h1 { "Players" }
+            @if players.is_empty() { p { "No name or key begins with " q { bdi { (q) } } "." } } @else { (standings(&players)) }
+        }
+    };
+    page("", "Players", league.fetch(board::search(&league.database, &q)).await.map(body))
+}
+
+fn standings(players: &[Standing]) -> Markup {
+    let is_ranked = players.iter().any(|it| it.rank.is_some());
+    html! {
+        table {
+            tr { @if is_ranked { th.number { "#" } } th { "Player" } th.number { "Score" } th.number.wide { "Rating" }
+                 th.number { "Races" } th.number { "Wins" } }
+            @for it in players { tr {
+                @if is_ranked { td.number { (it.rank.unwrap_or(0)) } }
+                td { (name("", &it.key, &it.name)) }
+                td.number { b { (format!("{:.1}", it.score)) } }
+                td.number.wide { (format!("{:.1} ± {:.1}", it.rating, it.uncertainty)) }
+                td.number { (it.races) }
+                td.number { (it.wins) }
+            } }
+        }
+    }
 }
 
 async fn player(league: Shared, key: Path<String>) -> Response {
@@ -80,51 +115,15 @@ async fn player(league: Shared, key: Path<String>) -> Response {
             }
             @if it.barred_until > unix_ms() { p.down { "May not queue for another " (span(it.barred_until - unix_ms())) "." } }
             table {
-                tr { th { "Race" } th.wide { "When" } th.number { "Place" } th {} th.number { "Rating" } }
+                tr { th { "Race" } th.wide { "When" } th.number { "Place" } th {} th.number { "Change of rating" } }
                 @for it in &placings { tr {
                     td { (race_link("../", &it.race)) } td.wide { (ago(it.at)) }
-                    td.number { (place(Some(it))) } (effect(it))
+                    td.number { (place(Some(it))) } (effect(it, None))
                 } }
             }
         }
     };
     page("../", "Player", api::player(league, key).await.map(body))
-}
-
-async fn race(State(league): Shared, id: Path<String>) -> Response {
-    let body = |Json(race): Json<RacePage>| {
-        let seat = |(seat, name)| {
-            let key = race.roster.key(seat).unwrap_or_default();
-            (key, name, race.placings.iter().find(|it| it.key == key))
-        };
-        let mut seats = Vec::from_iter(race.roster.seats().iter().zip(&race.names).map(seat));
-        seats.sort_by_key(|(.., placing)| placing.and_then(|it| it.place).unwrap_or(i64::MAX));
-        let (id, (state, meaning)) = (race.roster.race(), state(race.state));
-        html! {
-            h1 { "Race " (short(id)) }
-            p { b { (state) } " " span.faint { (ago(race.since)) ". " } (meaning) }
-            table {
-                tr { th.number { "Place" } th { "Player" } th {} th.number { "Rating" } }
-                @for (key, its_name, placing) in seats { tr {
-                    td.number { (place(placing)) }
-                    @if let Some(it) = placing { td { (name("../", &key, its_name)) } (effect(it)) }
-                    @else { td colspan="3" { (or_nameless(its_name)) } }
-                } }
-            }
-            @if links(&race).next().is_some() {
-                h2 { "Watch" }
-                ul { @for (by, link) in links(&race) { li { (link) " " small { (by) } } } }
-            }
-            p.faint {
-                "Check it yourself: " a href={ "../v1/races/" (id) } { "the roster" }
-                @if matches!(race.state, RaceState::Finished | RaceState::Void | RaceState::Conflict) {
-                    " and " a href={ "../v1/races/" (id) "/result" } { "the signed result" }
-                }
-                "."
-            }
-        }
-    };
-    page("../", "Race", api::race(State(league), id).await.map(body))
 }
 
 /// Links are relative to `root`, so that a proxy may serve the league under any path.
@@ -138,27 +137,26 @@ fn page(root: &str, title: &str, body: Result<Markup, Refusal>) -> Response {
             link rel="icon" href="data:,";
             title { (title) " · Skidline league" }
             style { (PreEscaped(include_str!("pages.css"))) }
-            nav { a href={ "./" (root) } { "Skidline league" } a href={ (root) "openapi.json" } { "API" } }
+            nav {
+                a href={ "./" (root) } { "Skidline league" }
+                form action={ (root) "players" } { input type="search" name="q" placeholder="Find a player" aria-label="Name or key"; }
+                a href={ (root) "openapi.json" } { "API" }
+            }
             main { (body.unwrap_or_else(|refusal| html! { h1 { (status) } p { "Sorry: " (refusal) "." } })) }
         }
     };
     (status, page).into_response()
 }
 
-fn state(state: RaceState) -> (&'static str, &'static str) {
-    match state {
-        RaceState::Open => ("Called", "Nothing has been handed in yet."),
-        RaceState::Reported => ("Broke off", "The league is waiting to hear every side."),
-        RaceState::Abandoned => {
-            ("Abandoned", "It is rated as it last stood, and against those who likely dropped out.")
-        }
-        RaceState::Finished => ("Finished", "A majority of its players signed this result."),
-        RaceState::Void => {
-            ("Void", "A player is proved to have cheated. The rest are rated as they last stood.")
-        }
-        RaceState::Conflict => {
-            ("Undone", "It has two results, and counts only against those who signed both.")
-        }
+fn state(race: &RacePage) -> &'static str {
+    match race.state {
+        RaceState::Open if unix_ms() < race.due => "Under way",
+        RaceState::Open => "No result",
+        RaceState::Reported => "Awaiting papers",
+        RaceState::Abandoned => "Abandoned",
+        RaceState::Finished => "Finished",
+        RaceState::Void => "Void",
+        RaceState::Conflict => "Two results",
     }
 }
 
@@ -180,15 +178,20 @@ fn links(race: &RacePage) -> impl Iterator<Item = (String, Markup)> {
 }
 
 fn place(placing: Option<&Placing>) -> String {
-    placing.and_then(|it| it.place).map_or("–".into(), |it| it.to_string())
+    let doubt = if placing.is_some_and(|it| it.is_partial) { "*" } else { "" };
+    placing.and_then(|it| it.place).map_or("–".into(), |it| format!("{it}{doubt}"))
 }
 
-/// Two cells: what is noted of the seat, and the change of its rating.
-fn effect(placing: &Placing) -> Markup {
-    let note = match placing.note.as_str() {
-        "no_show" => "did not show up".into(),
-        "undone" => "not counted".into(),
-        other => other.to_owned(),
+/// Two cells: what is noted of the seat, and the change of its rating. A race's own page knows what each seat `did`.
+fn effect(placing: &Placing, did: Option<&str>) -> Markup {
+    let note = match (placing.note.as_str(), did) {
+        ("no_show", _) => "did not show up",
+        ("cheated", _) => "cheated",
+        (_, Some(did)) => did,
+        _ if placing.place.is_none() => "not counted",
+        _ if placing.is_partial => "counted in part",
+        ("abandoned", _) => "the race broke off",
+        _ => "",
     };
     let change = placing.change;
     html! {
@@ -199,7 +202,7 @@ fn effect(placing: &Placing) -> Markup {
 
 /// Anyone can take any name, so the key's start goes with it.
 fn name(root: &str, key: &PublicKey, name: &str) -> Markup {
-    html! { a href={ (root) "players/" (key) } { bdi { (or_nameless(name)) } } " " small.wide { (format!("{key:?}")) } }
+    html! { a href={ (root) "players/" (key) } { bdi { (or_nameless(name)) } } " " small { (format!("{key:?}")) } }
 }
 
 fn or_nameless(name: &str) -> &str {

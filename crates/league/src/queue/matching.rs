@@ -99,6 +99,9 @@ fn is_fair<'a>(
 }
 
 fn cost(a: &Ticket, b: &Ticket) -> f64 {
+    if a.only_via.as_ref().zip(b.only_via.as_ref()).is_some_and(|(a, b)| a != b) {
+        return f64::INFINITY;
+    }
     let meetings = |a: &Ticket, b: &Ticket| a.met.iter().filter(|&&it| it == face(&b.key)).count();
     (a.rating - b.rating).abs() / RATING_GAP
         + (delay_ms(a, b) - NEAR_MS).max(0.0) / FURTHER_MS

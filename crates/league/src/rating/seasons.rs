@@ -1,6 +1,6 @@
 //! Seasons in which each player's true skill is known. `--nocapture` prints the tables of `journal/ratings.md`.
 //!
-//! The numbers in `skill.rs` were chosen on normal skills and normal luck, with 2 and 8 seats. None of these worlds is such.
+//! The numbers in `skill.rs` were chosen with 2 and 8 seats, and with the first six of these worlds in view. The rest were written afterwards.
 
 use fastrand::Rng;
 use skidline_terminal::say;
@@ -42,7 +42,7 @@ const EVEN: World = World {
     drift: 0.0,
 };
 
-const WORLDS: [World; 6] = [
+const WORLDS: [World; 11] = [
     EVEN,
     World {
         name: "a few stars, and spins",
@@ -72,6 +72,44 @@ const WORLDS: [World; 6] = [
         ..EVEN
     },
     World { name: "newcomers, and skills that wander", turnover: 0.02, drift: 0.3, ..EVEN },
+    World {
+        name: "a tail of weak players, and streaks of luck",
+        skill: |rng| 3.0 * normal(rng) - 4.5 * (exponential(rng) - 1.0),
+        luck: |rng, _| 3.0 * normal(rng) + 3.5 * (exponential(rng) - 1.0),
+        looseness: 4.0,
+        ..EVEN
+    },
+    World {
+        name: "three classes",
+        skill: |rng| 9.0 * f64::from(rng.i32(-1..=1)) + 2.0 * normal(rng),
+        luck: |rng, _| 10.0 * (rng.f64() + rng.f64() - 1.0),
+        looseness: 1.5,
+        turnover: 0.002,
+        ..EVEN
+    },
+    World {
+        name: "nearly equal players",
+        skill: |rng| 12.0 * (rng.f64() - 0.5),
+        luck: |rng, _| 5.0 * normal(rng),
+        looseness: 3.0,
+        ..EVEN
+    },
+    World {
+        name: "a crowd that comes and goes, any rivals",
+        skill: |rng| 8.5 * normal(rng),
+        luck: |rng, _| 3.0 * (exponential(rng) - exponential(rng)),
+        looseness: 1000.0,
+        turnover: 0.05,
+        drift: 0.1,
+    },
+    World {
+        name: "steady players, loosely matched",
+        skill: |rng| 6.0 * normal(rng),
+        luck: |rng, _| 2.5 * normal(rng),
+        looseness: 6.0,
+        turnover: 0.01,
+        drift: 0.2,
+    },
 ];
 
 type Rule = fn(&[Form], &[Fate]) -> Vec<Change>;
@@ -129,21 +167,24 @@ fn season(world: &World, seats: usize, rule: Rule) -> (f64, Vec<f64>) {
 
 #[test]
 fn a_score_is_seldom_above_the_skill_and_the_board_ends_as_true_as_it_did() {
-    let mut faults = Vec::new();
-    say!(
-        "| world | seats | above, % | in order after {LOOKS:?} races, % | before: above | in order |"
-    );
-    for world in &WORLDS {
-        for seats in [2, 3, 5, 8, 12] {
+    let rows = |world: &World| {
+        [2, 3, 5, 8, 12].map(|seats| {
             let [now, before] = [rate as Rule, as_duels].map(|it| season(world, seats, it));
             let row = format!(
                 "| {} | {seats} | {:.1} | {:.1?} | {:.1} | {:.1?} |",
                 world.name, now.0, now.1, before.0, before.1
             );
-            say!("{row}");
             let [ends, ended] = [&now, &before].map(|it| it.1[LOOKS.len() - 1]);
-            faults.extend((now.0 > 2.0 || ends < ended - 2.0).then_some(row));
-        }
-    }
+            (row, now.0 <= 2.0 && ends >= ended - 2.0)
+        })
+    };
+    let rows = std::thread::scope(|scope| {
+        WORLDS.each_ref().map(|it| scope.spawn(move || rows(it))).map(|it| it.join().unwrap())
+    });
+    say!(
+        "| world | seats | above, % | in order after {LOOKS:?} races, % | before: above | in order |"
+    );
+    rows.iter().flatten().for_each(|(row, _)| say!("{row}"));
+    let faults = Vec::from_iter(rows.iter().flatten().filter(|it| !it.1).map(|it| &it.0));
     assert!(faults.is_empty(), "{faults:#?}");
 }

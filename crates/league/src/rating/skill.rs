@@ -8,13 +8,14 @@ use std::cmp::Ordering;
 /// Where every player begins.
 pub const NEW: Skill = Skill { rating: 25.0, uncertainty: 25.0 / 3.0 };
 /// How far one run strays from a player's skill. It is the unit of ratings.
-pub const LUCK: f64 = 25.0 / 6.0;
+const LUCK: f64 = 3.5;
 /// Races take an uncertainty no lower.
-pub const SETTLED: f64 = 2.5;
-/// How much of what a race says is applied to the rating, and to the square of the uncertainty. Races are among players of like
-/// ratings, who were sorted by one another, so they prove far less of the gap to those further off than they seem to.
-pub const RATING_PACE: f64 = 0.25;
-pub const CERTAINTY_PACE: f64 = 0.08;
+pub const SETTLED: f64 = 3.0;
+/// How much of what a race among equally doubtful players says is applied to the rating, and to the square of the uncertainty.
+/// They were sorted by one another, so it proves far less of the gap to those further off than it seems to.
+/// The surer the rivals' ratings are than the player's, the nearer both come to all of it.
+const RATING_PACE: f64 = 0.25;
+const CERTAINTY_PACE: f64 = 0.08;
 /// A rival's rating is taken to be this much nearer the middle. Or luck alone would stretch the ladder for ever.
 const REGRESSION: f64 = 0.02;
 /// What a race adds to an uncertainty that an earlier release took below [`SETTLED`]. No score falls at a stroke.
@@ -36,14 +37,16 @@ pub struct Side {
     mean: f64,
     deviation: f64,
     members: f64,
+    /// The mean square of their uncertainties.
+    doubt: f64,
 }
 
 impl Side {
     pub fn of(members: &[Skill]) -> Side {
         let count = members.len() as f64;
-        let variance: f64 = members.iter().map(|it| it.uncertainty.powi(2) + LUCK.powi(2)).sum();
+        let doubt = members.iter().map(|it| it.uncertainty.powi(2)).sum::<f64>() / count;
         let mean = members.iter().map(|it| it.rating).sum::<f64>() / count;
-        Side { mean, deviation: variance.sqrt() / count, members: count }
+        Side { mean, deviation: ((doubt + LUCK.powi(2)) / count).sqrt(), members: count, doubt }
     }
 
     /// The chance that a `run` comes out so against this side. A draw is half a win and half a loss.
@@ -78,9 +81,11 @@ pub fn after(player: Skill, side: Side, rivals: &[(Side, Ordering)]) -> Skill {
     let learnt = 1.0 - (squares / total - above_par.powi(2));
     let variance = player.uncertainty.powi(2);
     let gain = variance / (side.members * side.deviation);
-    let uncertainty = (variance - CERTAINTY_PACE * gain.powi(2) * learnt).sqrt();
+    let theirs = rivals.iter().map(|it| it.0.doubt).sum::<f64>() / rivals.len() as f64;
+    let pace = |least: f64| 1.0 - (1.0 - least) * (theirs / variance).min(1.0);
+    let uncertainty = (variance - pace(CERTAINTY_PACE) * gain.powi(2) * learnt).sqrt();
     Skill {
-        rating: player.rating + RATING_PACE * gain * above_par,
+        rating: player.rating + pace(RATING_PACE) * gain * above_par,
         uncertainty: uncertainty.max(SETTLED.min(player.uncertainty + LOOSENING)),
     }
 }

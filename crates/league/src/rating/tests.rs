@@ -114,7 +114,7 @@ fn a_first_race_settles_nothing() {
     let changes = rate(&forms, &placed(&[1, 2, 3, 4, 5, 6, 7, 8]));
     forms[0].apply(&changes[0]);
     // An average player wins one such race in eight.
-    assert!(forms[0].score() < settled.score() && forms[0].uncertainty > 7.0, "{:?}", forms[0]);
+    assert!(forms[0].score() < settled.rating && forms[0].uncertainty > 5.0, "{:?}", forms[0]);
 }
 
 #[test]
@@ -123,7 +123,7 @@ fn a_rating_that_the_last_release_settled_carries_over_without_a_jump() {
     let mut form = stored;
     form.apply(&rate(&[stored; 2], &placed(&[1, 2]))[0]);
     assert!(stored.bounded() == stored && form.score() > stored.score(), "{form:?}");
-    (0..100).for_each(|_| form.apply(&rate(&[form, stored], &placed(&[1, 1]))[0]));
+    (0..150).for_each(|_| form.apply(&rate(&[form, stored], &placed(&[1, 1]))[0]));
     assert!((form.uncertainty - skill::SETTLED).abs() < 1e-9, "{form:?}");
 }
 

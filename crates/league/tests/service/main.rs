@@ -7,6 +7,7 @@ mod counting;
 mod field;
 mod keeping;
 mod known_issues;
+mod pages;
 mod queue;
 mod requests;
 mod slow;

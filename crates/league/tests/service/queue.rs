@@ -304,3 +304,49 @@ async fn one_address_cannot_keep_the_race_of_strangers_from_starting() {
     let called = field.call_from(&[1, 1, 1, 1, 1, 1, 1, 2, 3, 4, 5, 6]).await;
     assert_eq!(called.iter().filter(|&&it| it == 1).count(), 3, "{called:?}");
 }
+
+#[tokio::test]
+async fn a_key_that_is_still_in_a_race_asks_no_more_often_than_any_and_enters_once_that_is_over() {
+    let field = Field::open("--seats 2 --seconds 3600").await;
+    let (race, its, began) = (field.race().await, entry(""), Instant::now());
+    let ask = || field.copies[0].queue(&race.keys[0], &its);
+    assert!(ask().await.unwrap().is_none() && began.elapsed() >= Duration::from_millis(2900));
+
+    // On a busy machine the result may come after a request's last try.
+    let waiting = format!("SELECT key FROM tickets WHERE life = '{}'", its.life);
+    for _ in 0..20 {
+        let sql = "UPDATE tickets SET life = '0000000000000000', race = 'held', held_until = 9e15";
+        field.sql(sql).await;
+        let end_the_race = async {
+            tokio::time::sleep(Duration::from_millis(400)).await;
+            field.sql("UPDATE tickets SET held_until = 0").await;
+        };
+        tokio::join!(ask(), end_the_race).0.unwrap();
+        if field.count(&waiting).await == 1 {
+            return;
+        }
+    }
+    panic!("it enters only with its next request");
+}
+
+#[tokio::test]
+async fn players_who_hide_behind_different_relays_are_not_matched() {
+    let (field, keys) = (Field::open("--seats 2").await, keys(3));
+    let behind = |relay: &str| Entry { only_via: Some(relay.into()), ..entry("") };
+    let ask = async |at: usize, entry: Entry| loop {
+        if let Some(call) = field.copies[0].queue(&keys[at], &entry).await.unwrap() {
+            break field.copies[0].open_call(&call, &keys[at].public()).unwrap().roster;
+        }
+    };
+    let latecomer = async {
+        field
+            .until_found("SELECT 1 AS found FROM tickets GROUP BY build HAVING COUNT(*) = 2")
+            .await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        ask(2, behind("one")).await
+    };
+    tokio::select! {
+        roster = ask(1, behind("another")) => panic!("it is called to {roster:?}"),
+        (first, last) = async { tokio::join!(ask(0, behind("one")), latecomer) } => assert_eq!(first.race(), last.race()),
+    }
+}

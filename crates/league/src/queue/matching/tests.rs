@@ -79,3 +79,11 @@ fn one_address_gets_too_few_seats_of_a_strangers_race_to_stop_it() {
     });
     assert_eq!([31, 51].map(|seconds| races(&few, &sizes, seconds).len()), [0, 1]);
 }
+
+#[test]
+fn players_who_cannot_reach_one_another_never_meet_however_long_they_wait() {
+    let ways = [None, Some("one relay"), Some("another"), Some("one relay")];
+    let waiting = queue::<4>(|n, it| it.only_via = ways[n].map(String::from));
+    assert!(races(&waiting[1..3], &PAIRS, 1 << 30).is_empty());
+    assert_eq!(races(&waiting, &Sizes { full: 4, ..PAIRS }, 3600), [[0, 1, 3]]);
+}
