@@ -4,7 +4,7 @@ import re
 from collections import defaultdict
 from contextlib import suppress
 from functools import cached_property
-from itertools import permutations
+from itertools import chain, permutations
 from math import inf
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ from . import codec
 from .log import Invalid, Log
 from .record import SECOND, only
 from .roll import Roll
-from .signing import Binding, digest, ed25519, streams, tag
+from .signing import Binding, digest, ed25519, streams
 
 CHECKS = []
 
@@ -50,8 +50,8 @@ def signatures_in(part):
     elif kind == "naming":
         yield from (("complaint", seat, fields["body"], signature) for seat, signature in fields["signatures"])
     elif kind == "offer" and fields:
-        for seat, height, signature in fields["signatures"]:
-            yield "checkpoint", seat, {"checkpoint": fields["body"], "height": height}, signature
+        for seat, height, fair, signature in fields["signatures"]:
+            yield "checkpoint", seat, {"checkpoint": fields["body"], "height": height, "fair": fair}, signature
     elif kind == "proof":
         for half in fields["inputs"]:
             yield from signatures_in({"inputs": half})
@@ -184,8 +184,7 @@ def datagrams_are_well_formed(wire):
     yield from wire.malformed
     stamps = {}
     for _, sender, receiver, data in wire.datagrams:
-        body, its_tag = data[: -codec.TAG_BYTES], data[-codec.TAG_BYTES :]
-        if len(codec.as_sent(data)) > 548 or tag(wire.keys[sender, receiver], body) != its_tag:
+        if len(codec.as_sent(data)) > 548 or wire.keys[sender, receiver].tagged(data[: -codec.TAG_BYTES]) != data:
             yield f"seat {sender} sent {len(data)} bytes, or a bad tag"
         link, stamp = (sender, receiver, data[1:5]), int.from_bytes(data[5:9], "little")
         if not 0 < (stamp - stamps.get(link, stamp - 1)) % 2**32 < 2**31:
@@ -345,7 +344,7 @@ def uploads_are_not_understated(wire):
 def secrets_stay_secret(wire):
     scalars = [bytes(SigningKey(seed).to_curve25519_private_key()) for seed in wire.seeds]
     outputs = {**wire.outputs, "a datagram": b"".join(datagram.data for datagram in wire.datagrams)}
-    for secret in (secret[1:17] for secret in [*wire.seeds, *scalars, *wire.keys.values()]):
+    for secret in (secret[1:17] for secret in [*wire.seeds, *scalars, *chain(*wire.keys.values())]):
         for name, output in outputs.items():
             if secret in output or secret.hex().encode() in output:
                 yield f"a secret is in {name}"
