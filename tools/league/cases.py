@@ -395,6 +395,33 @@ async def late_paper(rig):
 
 
 @case
+async def late_proof(rig):
+    """`join` hands in a proof that lies beside a result, and again after a restore that loses the proof alone."""
+    copy, ann = await rig.copy("--rate", 100000), Key()
+    race = await copy.race([ann, *keys(7)])
+    player, cheater = Player(rig, copy, "ann", ann), (race.seat(ann) + 1) % 8
+    folder = player.keep(race, "result.json", race.start().finish(ORDER))
+    await player.start().gets_receipt(folder)
+    ratings = [(await copy.standing(it))["rating"] for it in race.keys]
+    await as_documented(rig, "Back up SQLite", {})
+    (folder / f"proof-{cheater}.json").write_text(compact(race.start().late_proof(cheater)))
+    await player.start().says("has your proof")
+    for is_restored in (False, True):
+        if is_restored:
+            copy.kill()
+            await as_documented(rig, "Restore SQLite", {})
+            await copy.start()
+
+        async def is_fined():
+            return (await copy.standing(race.keys[cheater]))["fine"] > 0
+
+        await until(is_fined, "the cheater is not fined")
+        assert [(await copy.standing(it))["rating"] for it in race.keys] == ratings
+        assert await is_in(copy, race.id, "finished")
+    await player.says("has lost race")
+
+
+@case
 async def power_cut_at_a_start(rig):
     """The database's machine loses power before its first word to a copy, or in the migrations. The copy ends."""
     pg = Postgres(rig)
@@ -416,11 +443,11 @@ async def upgrade_beside_a_filing(rig):
     pg = Postgres(rig)
     copy = await rig.copy("--database", pg.url())
     copy.kill()
-    added = dict(tickets="held_until origin only_via", races="lost", players="undone", placings="is_partial fate")
+    added = dict(tickets="held_until origin only_via", races="lost folio", players="undone", placings="is_partial fate")
     added |= dict(league="up_at up_since down_until")
     for table, columns in added.items():
         pg.select("; ".join(f"ALTER TABLE {table} DROP COLUMN IF EXISTS {it}" for it in columns.split()))
-    pg.select("DROP TABLE IF EXISTS handouts, names; DELETE FROM _sqlx_migrations WHERE version > 1")
+    pg.select("DROP TABLE IF EXISTS handouts, names, books; DELETE FROM _sqlx_migrations WHERE version > 1")
     with closing(psycopg2.connect(pg.url())) as filing:
         filing.cursor().execute("SELECT * FROM races FOR UPDATE")
         copy.spawn()
@@ -591,7 +618,7 @@ async def check_that_a_page_suggests(rig):
     """Whatever became of a race, the files that its page offers pass the commands that it gives."""
     copy = await rig.copy("--rate", 100000, *QUICK)
     endings = dict(
-        finished=lambda it: [it.start().finish(ORDER)],
+        finished=lambda it: [it.start().finish(ORDER), it.start().late_proof(3)],
         void=lambda it: [it.start().end({"void": {"cheater": 3}}).result(it.start().proof(3))],
         abandoned=lambda it: [it.start().record(seat, [], it.start().certificate(120, ORDER)) for seat in (0, 1)],
         conflict=lambda it: [it.start().finish(ORDER), it.start().finish(ORDER[::-1])],

@@ -142,7 +142,8 @@ class Copy:
 
     async def hand_in(self, race, paper, by=None, **more):
         """The receipt, or else the status and the refusal."""
-        path = f"/v1/races/{race.id}/{'result' if 'statement' in paper else 'abandonment'}"
+        kind = "result" if "statement" in paper else "proof" if "forks" in paper else "abandonment"
+        path = f"/v1/races/{race.id}/{kind}"
         status, answer = await self.signed(by or race.keys[0], "POST", path, paper, **more)
         return self.opened("receipt", answer) if status == 200 else {"status": status, "answer": answer}
 
@@ -228,6 +229,9 @@ class Notary:
             return {"run": {"seat": seat, "body": run, "signature": self.sign("run", seat, run)}, "same": None}
 
         return {"inputs": [claim(1), claim(2)]}
+
+    def late_proof(self, seat):
+        return {"protocol": PROTOCOL, "log": list(self.entries), "forks": [self.proof(seat)]}
 
     def certificate(self, frame, ranking):
         body = dict(frame=frame, state=ZERO, inputs="00" * 16, outline=dict(bytes=0, state_bytes=0, top=ZERO))

@@ -10,16 +10,18 @@ mod client;
 mod messages;
 mod pause;
 mod public;
+mod receipts;
 mod saved;
 mod signing;
 
 pub use blocking::{BlockingClient, Called};
 pub use client::{Client, Error, http_client, time_to_send};
 pub use messages::{
-    About, Call, Entrant, Entry, Link, LinkKind, Lost, MOST_RECEIPTS, Problem, RaceState, Receipt,
-    Wait, paper_id,
+    About, Call, Entrant, Entry, Folio, Link, LinkKind, Lost, MOST_RECEIPTS, Problem, RaceState,
+    Receipt, Wait, paper_id, proof_id,
 };
 pub use pause::Pause;
 pub use public::{KeptPaper, Leaderboard, PaperKind, Placing, PlayerPage, RacePage, Standing};
+pub use receipts::{CHECK_EVERY, Doubted, Receipts};
 pub use saved::{Paper, save_call};
 pub use signing::{Credentials, Sealed, Signed, unix_ms};

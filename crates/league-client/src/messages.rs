@@ -99,7 +99,7 @@ pub enum RaceState {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
     pub race: String,
-    /// What it is for: the SHA-256 hash of a result's `statement`, or of a record's `abandonment`.
+    /// What it is for: the SHA-256 hash of a result's `statement`, of a record's `abandonment`, or of all of a proof.
     #[schema(value_type = String)]
     pub paper: Bytes<32>,
     /// That paper is a record of abandonment.
@@ -110,6 +110,21 @@ pub struct Receipt {
     pub result: Option<Bytes<32>>,
     /// When the race came to be in this state, in milliseconds of Unix time.
     pub since: i64,
+    /// The seats that the paper, if it is a proof or a record, proves to have cheated.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cheaters: Vec<usize>,
+    /// A database that has reached this has the paper. A receipt of an earlier release has none.
+    #[serde(default)]
+    pub folio: Option<Folio>,
+}
+
+/// One commit of a league's database. Each copy numbers its own in a book, and begins a new book if the database has gone back.
+/// So no number is ever given twice, and a backup that has one has all that was committed before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Folio {
+    #[schema(value_type = String)]
+    pub book: Bytes<8>,
+    pub number: i64,
 }
 
 impl Sealed for Receipt {
@@ -126,7 +141,12 @@ pub fn paper_id(file: &[u8]) -> Option<Bytes<32>> {
     Some(Bytes(Sha256::digest(serde_json::from_slice::<File>(file).ok()?.statement).into()))
 }
 
-/// The most receipts that one request may ask about.
+/// The same for a proof, which has no signed text.
+pub fn proof_id(file: &[u8]) -> Bytes<32> {
+    Bytes(Sha256::digest(file).into())
+}
+
+/// The most receipts, or books, that one request may ask about.
 pub const MOST_RECEIPTS: usize = 64;
 
 /// The races of which the league has lost a paper that it gave a receipt for.

@@ -1,10 +1,10 @@
 //! What anyone may read.
 
 use serde::{Deserialize, Serialize};
-use skidline_sync::{PublicKey, Roster};
+use skidline_sync::{Bytes, PublicKey, Roster};
 use utoipa::ToSchema;
 
-use crate::{Link, RaceState};
+use crate::{Link, RaceState, paper_id, proof_id};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Standing {
@@ -100,4 +100,19 @@ pub enum PaperKind {
     Abandonment,
     /// Of two inputs for one frame.
     Proof,
+}
+
+impl PaperKind {
+    /// The last part of the path that it is posted to.
+    pub(crate) fn word(self) -> &'static str {
+        match self {
+            PaperKind::Result => "result",
+            PaperKind::Abandonment => "abandonment",
+            PaperKind::Proof => "proof",
+        }
+    }
+
+    pub(crate) fn id(self, file: &[u8]) -> Option<Bytes<32>> {
+        if self == PaperKind::Proof { Some(proof_id(file)) } else { paper_id(file) }
+    }
 }

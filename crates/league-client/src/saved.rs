@@ -2,6 +2,7 @@
 //!
 //! A paper is handed in as the bytes that are on the disk, so it makes no difference which version wrote it.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -9,15 +10,15 @@ use std::{fs, io};
 use skidline_net::{DataFolder, unless_stuck, write_durably};
 use skidline_sync::{Bytes, PublicKey};
 
-use crate::{Error, Receipt, Signed, paper_id};
+use crate::{Error, PaperKind, Receipt, Signed};
 
 const DISK_PATIENCE: Duration = Duration::from_secs(4);
 
-/// A result or a record of abandonment that is on the disk.
+/// A result, a record of abandonment or a proof of cheating that is on the disk.
 pub struct Paper {
-    data: DataFolder,
     path: PathBuf,
-    pub(crate) id: Bytes<32>,
+    id: Bytes<32>,
+    pub(crate) kind: PaperKind,
     pub(crate) file: Vec<u8>,
 }
 
@@ -28,24 +29,33 @@ impl Paper {
         if is_absent { data.abandonment_path() } else { data.result_path() }
     }
 
-    /// `None` only if there is no such file. One that can't be read is an error.
-    pub fn read(data: &DataFolder) -> Result<Option<Paper>, Error> {
-        let path = Paper::path_in(data);
-        let file = match read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            file => file.map_err(|error| Error::Unreadable(path.clone(), error))?,
-        };
-        let damaged = || Error::Unreadable(path.clone(), io::Error::other("it is damaged"));
-        Ok(Some(Paper { id: paper_id(&file).ok_or_else(damaged)?, data: data.clone(), path, file }))
+    /// That, and then each proof that is there.
+    pub fn paths_in(data: &DataFolder) -> Vec<PathBuf> {
+        let first = Paper::path_in(data);
+        let files = first.parent().and_then(|it| fs::read_dir(it).ok()).into_iter().flatten();
+        let files = files.flatten().map(|it| it.path());
+        let proofs = BTreeSet::from_iter(files.filter(|it| kind(it) == Some(PaperKind::Proof)));
+        [first].into_iter().chain(proofs).collect()
     }
 
-    /// The paper of this race, in a folder that may have been used again since.
-    pub(crate) fn of_race(data: &DataFolder, race: &str) -> Result<Option<Paper>, Error> {
-        match data.of_race(race).map_err(|error| Error::Unreadable(Paper::path_in(data), error))? {
-            Some(its) => Paper::read(&its),
-            // What is there is another race's, unless it is too damaged to say.
-            None => Paper::read(data).map(|_| None),
-        }
+    /// The one at [`path_in`](Paper::path_in).
+    pub fn read(data: &DataFolder) -> Result<Option<Paper>, Error> {
+        Paper::at(&Paper::path_in(data))
+    }
+
+    /// One of [`paths_in`](Paper::paths_in). `None` only if there is no such file. One that can't be read is an error.
+    pub fn at(path: &Path) -> Result<Option<Paper>, Error> {
+        let file = match read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file.map_err(|error| Error::Unreadable(path.into(), error))?,
+        };
+        let damaged = || Error::Unreadable(path.into(), io::Error::other("it is damaged"));
+        let kind = kind(path).ok_or_else(damaged)?;
+        Ok(Some(Paper { id: kind.id(&file).ok_or_else(damaged)?, path: path.into(), kind, file }))
+    }
+
+    pub fn kind(&self) -> PaperKind {
+        self.kind
     }
 
     /// The receipt that lies beside it, if `league` signed that for just this paper.
@@ -54,16 +64,28 @@ impl Paper {
         read_signed(&self.receipt_path()).filter(is_its)
     }
 
-    pub(crate) fn is_a_result(&self) -> bool {
-        self.path == self.data.result_path()
-    }
-
     pub(crate) fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
         write_signed(self.receipt_path(), receipt)
     }
 
     fn receipt_path(&self) -> PathBuf {
         self.path.with_extension("receipt.json")
+    }
+}
+
+fn kind(path: &Path) -> Option<PaperKind> {
+    let name = path.file_name()?.to_str()?.strip_suffix(".json")?;
+    let is_its =
+        |kind: &PaperKind| name.split('-').next() == Some(kind.word()) && !name.contains('.');
+    [PaperKind::Result, PaperKind::Abandonment, PaperKind::Proof].into_iter().find(is_its)
+}
+
+/// Where the papers of this race are, in a folder that may have been used again since.
+pub(crate) fn folder_of_race(data: &DataFolder, race: &str) -> Result<Option<DataFolder>, Error> {
+    match data.of_race(race).map_err(|error| Error::Unreadable(Paper::path_in(data), error))? {
+        Some(its) => Ok(Some(its)),
+        // What is there is another race's, unless it is too damaged to say.
+        None => Paper::read(data).map(|_| None),
     }
 }
 

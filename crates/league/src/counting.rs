@@ -1,5 +1,6 @@
-//! Taking results and records of abandonment: each is verified once, and confirmed only when it is on the disk.
+//! Taking results, records of abandonment and proofs of cheating: each is verified once, and confirmed only when it is on the disk.
 
+mod book;
 mod ledger;
 mod verdict;
 
@@ -7,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
-use skidline_league_client::{RaceState, Receipt};
-use skidline_sync::{Abandonment, Bytes, PublicKey, RaceResult, Roster};
+use skidline_league_client::{Folio, RaceState, Receipt};
+use skidline_sync::{Abandonment, Bytes, LateProof, PublicKey, RaceResult, Roster};
 use tokio::sync::{Mutex as Turns, Semaphore};
 
 use crate::Settings;
@@ -30,6 +31,7 @@ type Desk = Turns<Option<Race>>;
 pub struct Counter {
     lookups: Batcher<String, Option<Race>>,
     filings: Batcher<Filing, Filed>,
+    books: Batcher<Vec<Bytes<8>>, Vec<Folio>>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
     verifiers: Arc<Semaphore>,
     hearing_ms: i64,
@@ -41,11 +43,15 @@ impl Counter {
         let lookups = Lane { name: "lookups", pace_ms: 5, most: 1000 };
         let filings = Lane { name: "filings", pace_ms: 10, most: 400 };
         let (hearing_ms, its) = (i64::from(settings.hearing) * 1000, metrics.clone());
-        let file =
-            move |database, filings| ledger::file(database, filings, hearing_ms, its.clone());
+        let (books, book) =
+            (Lane { name: "books", pace_ms: 50, most: 5000 }, book::Book::default());
+        let file = move |database, filings| {
+            ledger::file(database, filings, hearing_ms, book.clone(), its.clone())
+        };
         Counter {
             lookups: Batcher::new(lookups, database, metrics, look_up),
             filings: Batcher::new(filings, database, metrics, file),
+            books: Batcher::new(books, database, metrics, book::look_up),
             desks: Mutex::default(),
             verifiers: Arc::new(Semaphore::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
@@ -70,7 +76,7 @@ impl Counter {
     ) -> Result<Receipt, Refusal> {
         let (desk, identity) = (self.desk(id), result.id());
         let (race, _) = self.seat_in(id, by).await?;
-        if race.result == Some(identity) {
+        if race.result == Some(identity) && race.folio.is_some() {
             return Ok(receipt(&race, identity));
         }
         // What is on the desk now was filed since that look, so it is no older than this request.
@@ -92,8 +98,33 @@ impl Counter {
         let paper =
             self.verify(&race, move |roster| verdict::of_record(&record, by, roster)).await?;
         let identity = paper.gist.record().and_then(|it| it.id).ok_or(Refusal::Unavailable)?;
-        let race = self.file(id, Motion::Take(paper.into())).await?;
-        Ok(Receipt { is_for_a_record: true, ..receipt(&race, identity) })
+        Ok(Receipt { is_for_a_record: true, ..self.take(paper, identity).await? })
+    }
+
+    /// `identity` is that of the file as it came.
+    pub async fn take_proof(
+        &self,
+        id: &str,
+        by: &PublicKey,
+        (proof, identity): (LateProof, Bytes<32>),
+    ) -> Result<Receipt, Refusal> {
+        let (race, _) = self.seat_in(id, by).await?;
+        let paper = self.verify(&race, move |roster| verdict::of_proof(&proof, roster)).await?;
+        self.take(paper, identity).await
+    }
+
+    async fn take(&self, paper: Paper, identity: Bytes<32>) -> Result<Receipt, Refusal> {
+        let (id, cheaters) = (paper.race.clone(), paper.gist.cheaters());
+        let race = self.file(&id, Motion::Take(paper.into())).await?;
+        Ok(Receipt {
+            cheaters: cheaters.iter().map(|it| it.index()).collect(),
+            ..receipt(&race, identity)
+        })
+    }
+
+    /// The last folio of each of these books that the database has.
+    pub async fn folios(&self, books: Vec<Bytes<8>>) -> Result<Vec<Folio>, Refusal> {
+        self.books.ask(books).await
     }
 
     /// Rates the abandoned races for which there has been time to hear every side.
@@ -167,8 +198,9 @@ fn seat_of(race: &Race, key: &PublicKey) -> Result<usize, Refusal> {
 
 fn receipt(race: &Race, paper: Bytes<32>) -> Receipt {
     debug_assert!(race.state != RaceState::Open, "nothing is confirmed before it is filed");
-    let Race { state, result, since, .. } = *race;
-    Receipt { race: race.id.clone(), paper, is_for_a_record: false, state, result, since }
+    let Race { state, result, since, folio, .. } = *race;
+    let (race, cheaters) = (race.id.clone(), Vec::new());
+    Receipt { race, paper, is_for_a_record: false, state, result, since, cheaters, folio }
 }
 
 async fn look_up(database: Database, ids: Vec<String>) -> Result<Vec<Option<Race>>> {

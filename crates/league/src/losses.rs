@@ -9,9 +9,11 @@ use anyhow::Result;
 use serde::Deserialize;
 use serde_json::Value;
 use skidline_league_client::{Call, Receipt, Signed, unix_ms};
+use skidline_sync::Seats;
 use skidline_terminal::warn;
 
 use crate::League;
+use crate::counting::Gist;
 use crate::database::list;
 use crate::tables::Race;
 
@@ -25,7 +27,13 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
         // A record that came after a result was of no use, and that result stands for it.
         let ids = [Some(receipt.paper), receipt.result.filter(|_| receipt.is_for_a_record)];
         let ids = Vec::from_iter(ids.into_iter().flatten().map(|it| it.to_string()));
-        kept.iter().any(|it| it.race == receipt.race && ids.contains(&it.id()))
+        let kept = || kept.iter().filter(|it| it.race == receipt.race);
+        // And any proof stands for another of the same cheater.
+        let is_a_proof = !receipt.is_for_a_record && !receipt.cheaters.is_empty();
+        let is_proved =
+            |&seat: &usize| kept().any(|it| it.cheaters().iter().any(|it| it.index() == seat));
+        (is_a_proof || kept().any(|it| ids.contains(&it.id())))
+            && receipt.cheaters.iter().all(is_proved)
     };
     let is_ours = |signed: &Signed| signed.open::<Receipt>(&league.public_key()).is_some();
     let lost = receipts.iter().filter(|(receipt, signed)| !is_kept(receipt) && is_ours(signed));
@@ -60,6 +68,10 @@ impl Kept {
     fn id(&self) -> String {
         let gist: Value = serde_json::from_str(&self.gist).unwrap_or_default();
         gist["record"]["id"].as_str().unwrap_or(&self.slot).into()
+    }
+
+    fn cheaters(&self) -> Seats {
+        serde_json::from_str(&self.gist).map_or(Seats::NONE, |it: Gist| it.cheaters())
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use skidline_league_client::{Call, LinkKind, RaceState};
+use skidline_league_client::{Call, Folio, LinkKind, RaceState};
 use skidline_sync::{Bytes, Life, PublicKey};
 
 use crate::counting::Gist;
@@ -105,8 +105,12 @@ pub struct Race {
     pub due: i64,
     /// Whether the league may lack a paper of this race by its own fault: one of the three constants below.
     pub lost: i64,
+    /// Of the last commit that changed it. None until a paper is handed in to this release.
+    #[serde(with = "nested")]
+    pub folio: Option<Folio>,
 }
-table!(Race, "races", "id", roster names state result since due lost);
+table!(Race, "races", "id", roster names state result since due lost folio);
+table!(Folio, "books", "book", number);
 
 impl Race {
     pub const NOT_LOST: i64 = 0;
@@ -125,6 +129,7 @@ impl Race {
             since: now,
             due: now + i64::from(call.seconds) * 1200,
             lost: Race::NOT_LOST,
+            folio: None,
         }
     }
 
@@ -146,7 +151,7 @@ impl Race {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Paper {
     pub race: String,
-    /// A result's identity, or the seat that signed a record: `3` for its first, and then `3.1`.
+    /// A result's identity, or the seat that signed a record: `3` for its first, and then `3.1`. Or `proof.3` for one that seat 3 cheated.
     pub slot: String,
     pub file: String,
     #[serde(with = "nested")]

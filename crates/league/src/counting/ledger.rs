@@ -14,6 +14,7 @@ use serde_json::Value;
 use skidline_league_client::{RaceState, paper_id, unix_ms};
 use skidline_sync::{PublicKey, Seats};
 
+use super::book::Book;
 use super::verdict::{Gist, blame, cheaters, judge};
 use crate::database::{Database, Transaction, json, list};
 use crate::metrics::Metrics;
@@ -79,6 +80,7 @@ pub async fn file(
     database: Database,
     filings: Vec<Filing>,
     hearing_ms: i64,
+    book: Book,
     metrics: Metrics,
 ) -> Result<Vec<Filed>> {
     let lock =
@@ -104,7 +106,14 @@ pub async fn file(
 
     let old_names = BTreeMap::from_iter(players.values().map(|it| (it.key, it.name.clone())));
     let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
-    for case in cases.values_mut().filter(|it| it.is_to_rate || !it.new_slots.is_empty()) {
+    let is_to_save = |it: &Case| {
+        it.is_to_rate || !it.new_slots.is_empty() || it.race.folio.is_none() && it.fault.is_none()
+    };
+    let folio = match cases.values().any(is_to_save) {
+        true => Some(book.turn(&mut transaction).await?),
+        false => None,
+    };
+    for case in cases.values_mut().filter(|it| is_to_save(it)) {
         if case.is_to_rate {
             match case.rate(&mut players, &handouts, now) {
                 Ok(rated) => placings.extend(rated),
@@ -115,6 +124,7 @@ pub async fn file(
             }
         }
         papers.extend(case.papers.drain(..).filter(|it| case.new_slots.contains(&it.slot)));
+        case.race.folio = folio;
         races.push(case.race.clone());
     }
     let rated = BTreeSet::from_iter(placings.iter().map(|it| it.key));
@@ -133,6 +143,7 @@ pub async fn file(
         transaction.run(sql, [list(failed), (now + PUT_OFF_MS).into(), now.into()]).await?;
     }
     transaction.commit().await?;
+    folio.into_iter().for_each(|it| book.has_committed(it));
 
     for Case { race, is_to_rate, fault, .. } in cases.values() {
         if let Some(fault) = fault {

@@ -9,8 +9,8 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router, routing};
 use serde::Deserialize;
 use skidline_league_client::{
-    About, Call, Entry, KeptPaper, Leaderboard, Link, Lost, MOST_RECEIPTS, PlayerPage, Problem,
-    RacePage, Receipt, Signed, Wait, unix_ms,
+    About, Call, Entry, Folio, KeptPaper, Leaderboard, Link, Lost, MOST_RECEIPTS, PlayerPage,
+    Problem, RacePage, Receipt, Signed, Wait, proof_id, unix_ms,
 };
 use skidline_sync::PROTOCOL_VERSION;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
@@ -46,6 +46,8 @@ pub fn router() -> Router<Arc<League>> {
         .routes(routes!(enter, leave))
         .routes(routes!(hand_in_result, result))
         .routes(routes!(hand_in_abandonment))
+        .routes(routes!(hand_in_proof))
+        .routes(routes!(folios))
         .routes(routes!(check_receipts))
         .routes(routes!(recall))
         .routes(routes!(offer_link))
@@ -122,7 +124,7 @@ async fn hand_in_result(
     Ok(Json(Signed::seal(&league.key, &receipt)))
 }
 
-/// Hands in `abandonment.json`. The inputs in it count only if its own seat hands it in.
+/// Hands in `abandonment.json`.
 #[utoipa::path(post, path = "/v1/races/{race}/abandonment", security(("player" = [])), params(("race" = String, Path)),
     request_body = Object, responses(
     (status = 200, description = "It is saved, or of no use. Its text is a `Receipt`", body = Signed),
@@ -136,6 +138,35 @@ async fn hand_in_abandonment(
     let receipt =
         league.counter.take_record(&race_id(race)?, &request.key, request.read()?).await?;
     Ok(Json(Signed::seal(&league.key, &receipt)))
+}
+
+/// Hands in `proof-SEAT.json`, at any time. Each key that it proves to have cheated is fined and barred, and no place changes.
+#[utoipa::path(post, path = "/v1/races/{race}/proof", security(("player" = [])), params(("race" = String, Path)),
+    request_body = Object, responses(
+    (status = 200, description = "It is saved, or names no new cheater. Its text is a `Receipt`", body = Signed),
+    (status = "4XX", body = Problem),
+))]
+async fn hand_in_proof(
+    State(league): Shared,
+    Path(race): Path<String>,
+    request: ByPlayer<LONG>,
+) -> Result<Json<Signed>, Refusal> {
+    let proof = (request.read()?, proof_id(&request.body));
+    let receipt = league.counter.take_proof(&race_id(race)?, &request.key, proof).await?;
+    Ok(Json(Signed::seal(&league.key, &receipt)))
+}
+
+/// The last folio of each of up to 64 books, with commas between them. The paper of a receipt with a later folio may be lost.
+#[utoipa::path(get, path = "/v1/books/{books}", params(("books" = String, Path)),
+    responses((status = 200, body = Vec<Folio>), (status = "4XX", body = Problem)))]
+async fn folios(State(league): Shared, Path(books): Path<String>) -> Result<Response, Refusal> {
+    let books = books.split(',').map(str::parse).collect::<Result<Vec<_>, _>>();
+    let books = books.map_err(Refusal::malformed)?;
+    if books.len() > MOST_RECEIPTS {
+        return Err(Refusal::malformed(format!("over {MOST_RECEIPTS} books")));
+    }
+    let folios = league.counter.folios(books).await?;
+    Ok(([(header::CACHE_CONTROL, "no-store")], Json(folios)).into_response())
 }
 
 /// Says which of up to 64 receipts are for a paper that the league has lost, as after a restore. Hand those in again.

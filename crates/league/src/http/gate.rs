@@ -185,7 +185,7 @@ pub struct ByPlayer<const IS_LONG: bool = false> {
     pub key: PublicKey,
     /// By the player's clock.
     pub signed_at: i64,
-    body: Vec<u8>,
+    pub body: Vec<u8>,
 }
 
 impl<const IS_LONG: bool> ByPlayer<IS_LONG> {

@@ -1,5 +1,6 @@
 //! Load, as live races make it: players queue, get a signed roster, and a race's length later each hands in its result.
 //!
+//! Like `join`, each greets the league before it queues, and keeps checking that the league has what it confirmed.
 //! They come at a fixed rate however slowly the league answers, and every time is taken from when a request was due, through
 //! all its retries. Kill copies or the database meanwhile: at the end, all that was confirmed is held against the league's books.
 
@@ -12,17 +13,19 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hdrhistogram::Histogram;
 use serde::Deserialize;
-use skidline_league_client::{Client, Entry, Error, Receipt, Signed, http_client};
+use skidline_league_client::{
+    CHECK_EVERY, Client, Entry, Error, PaperKind, Receipt, Receipts, Signed, http_client,
+};
 use skidline_net::{fresh_key, fresh_life};
 use skidline_sync::{PROTOCOL_VERSION, PublicKey, Roster, SecretKey};
 use skidline_terminal::say;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex as Turns, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Notary;
 
-/// Of each of the two kinds of request, so that an outage does not use up the sockets.
+/// Of each of the three kinds of request, so that an outage does not use up the sockets.
 const MOST_IN_FLIGHT: usize = 4000;
 const REPORT_EVERY: u64 = 5;
 /// How often a busy player queues, where the rest do once a race.
@@ -57,6 +60,7 @@ struct Load {
     end: Instant,
     queueing: Semaphore,
     handing_in: Semaphore,
+    checking: Semaphore,
     books: Mutex<Books>,
 }
 
@@ -64,6 +68,8 @@ struct Load {
 struct Books {
     keys: HashMap<PublicKey, SecretKey>,
     idle: VecDeque<SecretKey>,
+    receipts: HashMap<PublicKey, Arc<Turns<Receipts<String>>>>,
+    checking: JoinSet<()>,
     called: HashSet<String>,
     races: JoinSet<()>,
     confirmed: HashMap<String, Confirmed>,
@@ -98,6 +104,7 @@ pub async fn run(arguments: Arguments) -> Result<bool> {
         end: began + Duration::from_secs(seconds),
         queueing: Semaphore::new(MOST_IN_FLIGHT),
         handing_in: Semaphore::new(MOST_IN_FLIGHT),
+        checking: Semaphore::new(MOST_IN_FLIGHT),
         books: Mutex::default(),
     });
     let mut players = JoinSet::new();
@@ -119,6 +126,8 @@ pub async fn run(arguments: Arguments) -> Result<bool> {
     steady.print("steady", steady_seconds.max(1));
     sleep_until(load.end).await;
     players.shutdown().await;
+    let mut checking = std::mem::take(&mut load.books().checking);
+    checking.shutdown().await;
     let races = std::mem::take(&mut load.books().races);
     tokio::time::timeout(LAST_CALL, races.join_all())
         .await
@@ -132,10 +141,33 @@ impl Load {
         self.books.lock().expect("nothing panics while it is held")
     }
 
-    fn new_player(&self) -> SecretKey {
-        let key = fresh_key();
-        self.books().keys.insert(key.public(), key.clone());
+    fn new_player(self: &Arc<Self>) -> SecretKey {
+        let (key, receipts, mut books) = (fresh_key(), Arc::default(), self.books());
+        books.keys.insert(key.public(), key.clone());
+        books.receipts.insert(key.public(), Arc::clone(&receipts));
+        books.checking.spawn(self.clone().keep_checking(key.clone(), receipts));
         key
+    }
+
+    /// No fault that it is run with may lose anything, or leave a receipt in doubt.
+    async fn keep_checking(
+        self: Arc<Self>,
+        key: SecretKey,
+        receipts: Arc<Turns<Receipts<String>>>,
+    ) {
+        sleep(CHECK_EVERY.mul_f64(fastrand::f64())).await;
+        loop {
+            let (key, receipts) = (&key, &receipts);
+            let check = |copy| async move { receipts.lock().await.check(copy, key).await };
+            let faults = match self.insist(&self.checking, check).await {
+                Ok(doubted) => Vec::from_iter(
+                    doubted.iter().map(|it| format!("race {} is in doubt", it.paper)),
+                ),
+                Err(error) => vec![format!("checking receipts: {error}")],
+            };
+            self.books().faults.extend(faults);
+            sleep(CHECK_EVERY).await;
+        }
     }
 
     async fn arrive(self: Arc<Self>, began: Instant, per_second: u32) {
@@ -174,6 +206,9 @@ impl Load {
             address: "a".repeat(120),
             ..Entry::default()
         };
+        if let Err(error) = self.insist(&self.queueing, Client::greet).await {
+            return self.books().faults.push(format!("greeting: {error}"));
+        }
         let (copy, call) = loop {
             match self.insist(&self.queueing, |copy| copy.queue(key, &entry)).await {
                 Ok(Some(call)) => break (&self.copies[0], call),
@@ -211,8 +246,15 @@ impl Load {
         let hand_in = |key: SecretKey| {
             let (load, result, race) = (self.clone(), result.clone(), roster.race().to_owned());
             async move {
-                load.insist(&load.handing_in, |copy| copy.hand_in_result(&key, &race, &result))
-                    .await
+                let file = result.to_json().into_bytes();
+                let (receipt, signed) = load
+                    .insist(&load.handing_in, |copy| {
+                        copy.hand_in(&key, &race, PaperKind::Result, file.clone())
+                    })
+                    .await?;
+                let receipts = load.books().receipts[&key.public()].clone();
+                receipts.lock().await.keep(race, signed);
+                Ok::<_, Error>(receipt)
             }
         };
         let mut hand_ins = JoinSet::from_iter(keys.into_iter().map(hand_in));

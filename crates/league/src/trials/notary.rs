@@ -8,8 +8,8 @@ use skidline_protocol::wire::{
     Log, Mark, Proof, Ruling, Run, SigningContext, Span, Tally, Vote, statement_text,
 };
 use skidline_sync::{
-    Abandonment, Account, Frame, Hash, Life, Outcome, PerSeat, RaceResult, Roster, Seat, Seats,
-    SecretKey,
+    Abandonment, Account, Frame, Hash, LateProof, Life, Outcome, PerSeat, RaceResult, Roster, Seat,
+    Seats, SecretKey,
 };
 
 pub struct Notary {
@@ -80,7 +80,12 @@ impl Notary {
         Proof::Inputs(self.claim(cheater, Frame(5), 1), self.claim(cheater, Frame(5), 2))
     }
 
-    fn claim(&self, seat: Seat, last: Frame, value: u64) -> Claim {
+    /// What a seat saves that finds those forks after the finish.
+    pub fn late_proof(&self, forks: Vec<Proof>) -> LateProof {
+        LateProof::new(&self.log, forks)
+    }
+
+    pub fn claim(&self, seat: Seat, last: Frame, value: u64) -> Claim {
         let (spans, marks) =
             (vec![Span { value, frames: 1 }], vec![Span { value: Mark::default(), frames: 1 }]);
         let run = Run { term: self.terms[seat], last, spans, marks, anchor: Default::default() };

@@ -208,8 +208,8 @@ async fn a_record_of_a_finish_is_rated_with_its_draws_and_teams() {
         // A cheater shares in neither.
         (4, "12", vec![], Some(0), "4113", "-++-"),
         (4, "", vec![0, 0, 1, 1], Some(0), "4123", "-+"),
-        // Nor can the last key join the winner's team in this way.
-        (1, "", vec![0, 1, 2, 0], None, "1234", "++--"),
+        // They are those of the start, however few are left.
+        (1, "", vec![0, 1, 1, 0], None, "1234", "+--+"),
     ] {
         let race = field.race().await;
         let mut notary = crate::counting::all_leave_teams_but(&race, teams, stayers);
@@ -293,6 +293,7 @@ async fn a_cheater_in_a_paused_quorum_cannot_have_the_one_who_gave_up_rated_last
             field.record(&race, &record).await.unwrap();
         }
         notary.last_inputs.clear();
+        notary.fair = seats("1");
         ranking.rotate_left(1);
         let late = notary.abandon(seat(1), Seats::NONE, Frame(1800), &ranking);
         field.record(&race, &late).await.unwrap();
@@ -362,6 +363,7 @@ async fn the_last_input_of_a_restarted_player_counts_if_most_seats_show_it() {
     notary.admit(seat(0), fresh_life());
     notary.drive_anew(seat(0));
     show(&field, &race, &mut notary, ("023", "0123", 330), (240, "0123")).await;
+    notary.fair = seats("1");
     show(&field, &race, &mut notary, ("1", "123", 1900), (1800, "1230")).await;
     field.until_rated(&race).await;
     assert_eq!(field.places(&race).await, "1234");
@@ -401,7 +403,7 @@ async fn a_minority_cannot_pin_a_lead_by_having_one_of_it_stop_driving() {
     assert_eq!(places_after_a_pinned_lead(7, 3).await, "7612345");
 }
 
-/// A record's inputs are not under its signature. Seat 1 quits, and puts an earlier one of its own in its rival's.
+/// Seat 1 quits, and puts an earlier one of its own in its rival's.
 #[tokio::test]
 async fn a_rival_cannot_change_the_inputs_in_a_record_on_its_way() {
     let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
@@ -514,4 +516,116 @@ async fn a_clock_that_was_ahead_holds_up_no_hearing_and_is_no_lasting_outage() {
     report(&field, &race, "0", 120, "10").await;
     field.until_rated(&race).await;
     assert_eq!(field.places(&race).await, "21");
+}
+
+/// Seat 0 gives up on the rest, who race on as they wake. It is launched again, and that process has no certificate.
+#[tokio::test]
+async fn a_late_certificate_does_not_count_while_it_is_the_only_one() {
+    let field = Field::open("--seats 3 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.fair = seats("1");
+    let late = notary.abandon(seat(1), Seats::NONE, Frame(1200), &order("120"));
+    for record in [notary.record(seat(0), Seats::NONE, None, None), late] {
+        field.record(&race, &record).await.unwrap();
+    }
+    field.until_rated(&race).await;
+    assert!(!field.places(&race).await.starts_with('3'), "it is rated last");
+}
+
+/// Seat 0 has restarted and raced on, and gives up on the rest. Seat 1 shows a certificate from after that.
+#[tokio::test]
+async fn half_of_the_records_protect_one_who_restarted_and_then_gave_up() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.admit(seat(0), fresh_life());
+    notary.drive_anew(seat(0));
+    show(&field, &race, &mut notary, ("02", "0123", 330), (240, "0123")).await;
+    notary.fair = seats("1");
+    show(&field, &race, &mut notary, ("1", "123", 1900), (1800, "1230")).await;
+    field.until_rated(&race).await;
+    let places = field.places(&race).await;
+    assert!(places == "1234", "it is rated last: {places}");
+}
+
+#[tokio::test]
+async fn most_records_protect_one_who_was_let_in_again_and_never_raced() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.admit(seat(0), fresh_life());
+    // Its first process drove until frame 330, and the rest raced on as they woke.
+    for by in order("023") {
+        let last = |it| (it, Frame(if it == seat(0) { 330 } else { 1900 }));
+        notary.last_inputs = order("0123").into_iter().map(last).collect();
+        let record = notary.abandon(by, Seats::NONE, Frame(240), &order("0123"));
+        field.record(&race, &record).await.unwrap();
+    }
+    notary.fair = seats("1");
+    show(&field, &race, &mut notary, ("1", "123", 1900), (1800, "1230")).await;
+    field.until_rated(&race).await;
+    let places = field.places(&race).await;
+    assert!(places == "1234", "it is rated last: {places}");
+}
+
+#[tokio::test]
+async fn nor_can_half_of_the_seats() {
+    assert_eq!(places_after_a_pinned_lead(8, 4).await, "87123456");
+}
+
+/// Seat 0 has won and left. The other two never hand in the result.
+#[tokio::test]
+async fn the_last_few_cannot_hide_a_win_by_silence() {
+    let field = Field::open("--seats 3 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let notary = crate::counting::all_leave_but(&race, 2);
+    field.record(&race, &notary.record(seat(0), seats("12"), None, None)).await.unwrap();
+    field.until_rated(&race).await;
+    assert_eq!(
+        (field.moves(&race).await, field.standings(&race).await[0].fine),
+        ("+--".into(), 0.0)
+    );
+    field.result(&race, &notary.finish(order("021"))).await.unwrap();
+    assert_eq!(field.places(&race).await, "132");
+    let winner = &field.standings(&race).await[0];
+    assert_eq!((winner.races, winner.wins), (1, 1));
+}
+
+/// Seat 1 has come second and left, behind seat 2. The only certificate is from when seat 2 was last.
+#[tokio::test]
+async fn a_seat_that_stayed_keeps_its_lead_over_one_that_left_after_the_line() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    let old = notary.certify(Frame(3000), &order("3012"));
+    notary.rule(removal(seat(1), Some(seats("12"))));
+    field.record(&race, &notary.record(seat(0), Seats::NONE, Some(old), None)).await.unwrap();
+    field.until_rated(&race).await;
+    assert_eq!(field.places(&race).await, "4213");
+}
+
+#[tokio::test]
+async fn a_team_race_that_is_abandoned_or_void_is_rated_by_its_teams() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    for is_void in [false, true] {
+        let race = field.race().await;
+        let notary = crate::counting::all_leave_teams_but(&race, vec![0, 1, 0, 1], 4);
+        let ranking = order("0132");
+        if is_void {
+            let standings = Some(Standings { frame: Frame(120), hash: Hash::default(), ranking });
+            let (proof, tally) = (notary.fork(seat(3)), Tally { standings, ..Tally::default() });
+            let void = notary.end(Outcome::Void { cheater: seat(3) }, tally, Some(proof));
+            field.result(&race, &void).await.unwrap();
+        } else {
+            let record = notary.abandon(seat(0), Seats::NONE, Frame(120), &ranking);
+            field.record(&race, &record).await.unwrap();
+            field.until_rated(&race).await;
+        }
+        let standings = field.standings(&race).await;
+        assert_eq!(
+            (&*field.moves(&race).await, standings[0].rating),
+            ("+-+-", standings[2].rating)
+        );
+    }
 }

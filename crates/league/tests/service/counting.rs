@@ -202,30 +202,6 @@ pub fn all_leave_teams_but(race: &Race, teams: Vec<u8>, stayers: usize) -> Notar
 }
 
 #[tokio::test]
-async fn nor_can_the_last_few_join_the_winners_team() {
-    for (stayers, teams, moves) in [
-        (1, vec![0, 0], "+-"),
-        (1, vec![0, 1, 2, 3, 4, 5, 6, 0], "++++----"),
-        (3, vec![0, 1, 2, 3, 4, 0, 0, 0], "++++----"),
-        // Most have signed for these.
-        (3, vec![0, 1, 1, 0], "+--+"),
-    ] {
-        let field = Field::open(&format!("--seats {}", teams.len())).await;
-        let race = field.race().await;
-        let ranking = Vec::from_iter(race.roster.seats());
-        let outcome = Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking };
-        field
-            .result(
-                &race,
-                &all_leave_teams_but(&race, teams, stayers).end(outcome, Tally::default(), None),
-            )
-            .await
-            .unwrap();
-        assert_eq!(field.moves(&race).await, moves);
-    }
-}
-
-#[tokio::test]
 async fn nor_can_the_last_key_swap_the_result_for_another_with_the_same_places() {
     let field = Field::open("--seats 4").await;
     let race = field.race().await;
@@ -298,14 +274,14 @@ async fn nor_can_the_last_few_leave_the_winner_out_of_a_void() {
     }
 }
 
-/// Seat 3 quits early. Seat 1 leaves after the line, which seat 0 had crossed no later.
+/// Seat 3 quits early. Seat 1 leaves after the line, which seat 0 had crossed in the same frame.
 #[tokio::test]
 async fn a_quitter_is_not_first_because_those_ahead_of_it_are_in_no_known_order() {
     let field = Field::open("--seats 4").await;
     let race = field.race().await;
     let mut notary = race.start();
     notary.rule(removal(seat(3), None));
-    notary.rule(removal(seat(1), Some(seats("01"))));
+    notary.rule(leaving(seat(1), Some((Seats::NONE, seats("0")))));
     notary.signers = seats("02");
     let proof = notary.fork(seat(2));
     let void = notary.end(Outcome::Void { cheater: seat(2) }, Tally::default(), Some(proof));
@@ -391,7 +367,7 @@ async fn races_that_cannot_be_rated_hold_up_no_other() {
     let mut sql = format!("UPDATE papers SET gist = 'torn' WHERE race = '{id}';");
     for n in 0..501 {
         sql += &format!(
-            "INSERT INTO races SELECT '{n}', roster, names, 'reported', NULL, 0, 0, 0 FROM races WHERE id = '{id}';
+            "INSERT INTO races SELECT '{n}', roster, names, 'reported', NULL, 0, 0, 0, 'null' FROM races WHERE id = '{id}';
              INSERT INTO papers VALUES ('{n}', '0', '', 'torn');"
         );
     }
@@ -525,5 +501,57 @@ pub async fn only_fines(field: &Field, (race, clean): (&Race, &Race), cheaters: 
         );
         assert_eq!((it.fine > 0.0, it.barred_until > 0), (has_cheated, has_cheated), "{seat}");
         assert_eq!((it.races, it.wins), (clean.races, if has_cheated { 0 } else { clean.wins }));
+    }
+}
+
+#[tokio::test]
+async fn a_team_race_is_rated_by_teams_though_most_have_left_after_the_line() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    let outcome =
+        Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking: order("0123") };
+    let result =
+        all_leave_teams_but(&race, vec![0, 1, 0, 1], 1).end(outcome, Tally::default(), None);
+    field.result(&race, &result).await.unwrap();
+    assert_eq!(field.moves(&race).await, "+-+-", "it is rated by seats");
+}
+
+/// Seat 2 has won and stayed.
+#[tokio::test]
+async fn the_last_key_cannot_give_its_win_to_another_afterwards() {
+    let field = Field::open("--seats 3").await;
+    let race = field.race().await;
+    for (ranking, is_valid) in [("201", true), ("021", false)] {
+        let mut notary = race.start();
+        notary.rule(removal(seat(0), Some(seats("02"))));
+        notary.signers = seats("12");
+        notary.rule(removal(seat(1), Some(seats("012"))));
+        notary.signers = seats("2");
+        assert_eq!(field.result(&race, &notary.finish(order(ranking))).await.is_ok(), is_valid);
+    }
+    assert_eq!(field.places(&race).await, "231");
+}
+
+/// Their end has no teams. To write other ones into the start, they would need a quorum of all the seats.
+#[tokio::test]
+async fn the_last_few_cannot_join_the_winners_team() {
+    for (count, stayers, moves) in
+        [(2, 1, "+-"), (4, 2, "++--"), (8, 1, "++++----"), (8, 3, "++++----")]
+    {
+        let field = Field::open(&format!("--seats {count}")).await;
+        let race = field.race().await;
+        let mut teams = Vec::from_iter(0..count);
+        let notary = all_leave_teams_but(&race, teams.clone(), stayers);
+        let result = notary.finish(Vec::from_iter(race.roster.seats()));
+        teams[usize::from(count) - 1] = 0;
+        let notary = all_leave_teams_but(&race, teams, stayers);
+        let mut forged =
+            serde_json::to_value(notary.finish(Vec::from_iter(race.roster.seats()))).unwrap();
+        let signatures = forged["log"][0]["signatures"].as_array_mut().unwrap();
+        signatures.retain(|it| it[0].as_u64().unwrap() as usize >= usize::from(count) - stayers);
+        let forged = serde_json::from_value(forged).unwrap();
+        assert_eq!(refusal(field.result(&race, &forged).await), (422, "invalid".into()));
+        field.result(&race, &result).await.unwrap();
+        assert_eq!(field.moves(&race).await, moves);
     }
 }

@@ -7,13 +7,14 @@ use clap::Parser;
 use skidline_league::trials::Notary;
 use skidline_league::{League, Settings};
 use skidline_league_client::{
-    Client, Entry, Error, Placing, PlayerPage, RacePage, RaceState, Receipt, Signed, Standing,
-    http_client,
+    Client, Entry, Error, PaperKind, Placing, PlayerPage, RacePage, RaceState, Receipt, Signed,
+    Standing, http_client,
 };
 use skidline_net::{fresh_key, fresh_life};
 use skidline_protocol::wire::{Decision, Finisher, Ruling};
 use skidline_sync::{
-    Abandonment, Change, Frame, PROTOCOL_VERSION, RaceResult, Roster, Seat, Seats, SecretKey, Why,
+    Abandonment, Change, Frame, LateProof, PROTOCOL_VERSION, RaceResult, Roster, Seat, Seats,
+    SecretKey, Why,
 };
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -132,6 +133,11 @@ impl Field {
     pub async fn record(&self, race: &Race, record: &Abandonment) -> Result<Receipt, Error> {
         let by = record.verify(&race.roster).map_or(0, |it| it.account.seat.index());
         self.copies[1].hand_in_abandonment(&race.keys[by], race.id(), record).await
+    }
+
+    pub async fn proof(&self, race: &Race, proof: &LateProof) -> Result<(Receipt, Signed), Error> {
+        let file = proof.to_json().into_bytes();
+        self.copies[1].hand_in(&race.keys[1], race.id(), PaperKind::Proof, file).await
     }
 
     /// In seat order.
@@ -267,11 +273,16 @@ pub fn seat(number: usize) -> Seat {
     Seat::new(number).unwrap()
 }
 
-/// Removes `leaver`, which had crossed the line with `no_later` if there are any.
+/// Removes `leaver`, which had crossed the line as the last of `no_later` if there are any.
 pub fn removal(leaver: Seat, no_later: Option<Seats>) -> Ruling {
+    leaving(leaver, no_later.map(|it| (it.without(leaver), Seats::NONE)))
+}
+
+/// The same, with the seats that were ahead of it, and those that it may have tied with.
+pub fn leaving(leaver: Seat, place: Option<(Seats, Seats)>) -> Ruling {
     let frame = Frame(3630);
     let decisions = vec![Decision { seat: leaver, change: Change::Remove, frame, why: Why::Left }];
-    let finisher = no_later.map(|open| Finisher { seat: leaver, ahead: Seats::NONE, open });
+    let finisher = place.map(|(ahead, open)| Finisher { seat: leaver, ahead, open });
     Ruling::Record { frame, decisions, finishers: Vec::from_iter(finisher) }
 }
 

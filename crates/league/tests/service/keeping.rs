@@ -4,7 +4,9 @@ use std::fs;
 use std::process::Command;
 
 use skidline_league::{League, Settings};
-use skidline_league_client::{Client, Error, Paper, RaceState, Signed, http_client, save_call};
+use skidline_league_client::{
+    Client, Error, Paper, RaceState, Receipts, Signed, http_client, save_call,
+};
 use skidline_net::DataFolder;
 use skidline_sync::{Frame, Seats};
 use tempfile::TempDir;
@@ -272,4 +274,66 @@ async fn a_database_that_goes_back_by_a_moment_fines_nobody() {
     field.record(&race, &record).await.unwrap();
     field.until_rated(&race).await;
     assert_eq!(field.placings(&race).await[1].fine, 0.0);
+}
+
+const TABLES: [&str; 5] = ["races", "papers", "placings", "players", "books"];
+
+async fn back_up(field: &Field) {
+    let save = |it| format!("CREATE TABLE old_{it} AS SELECT * FROM {it};");
+    field.sql(&format!("BEGIN; {} COMMIT", TABLES.map(save).concat())).await;
+}
+
+/// Under copies that keep running, and so can't know of it.
+async fn restore(field: &Field) {
+    let restore = |it| format!("DELETE FROM {it}; INSERT INTO {it} SELECT * FROM old_{it};");
+    field.sql(&format!("BEGIN; {} COMMIT", TABLES.map(restore).concat())).await;
+}
+
+/// The database is restored twice. Each time a rival hands in the latest race first, and the copy then commits more than it has lost.
+#[tokio::test]
+async fn a_player_finds_every_lost_paper_whatever_has_been_handed_in_since() {
+    let (field, mut receipts, mut races) =
+        (Field::open("--seats 2").await, Receipts::default(), Vec::new());
+    for at in 0..4 {
+        if at == 1 {
+            back_up(&field).await;
+        }
+        races.push(Kept::finished(field.race().await));
+        races[at].hand_in(&field).await;
+        receipts.keep(at, races[at].receipt(&field));
+    }
+    let (copy, key) = (&field.copies[1], &races[0].race.keys[0]);
+    assert!(receipts.check(copy, key).await.unwrap().is_empty());
+    for _ in 0..2 {
+        restore(&field).await;
+        races[3].hand_in(&field).await;
+        for _ in 0..5 {
+            Kept::finished(field.race().await).hand_in(&field).await;
+        }
+        let doubted = receipts.check(copy, key).await.unwrap();
+        let found = Vec::from_iter(doubted.iter().map(|it| (it.paper, it.is_lost)));
+        assert_eq!(found, [(1, true), (2, true), (3, false)]);
+        for (at, _) in found {
+            races[at].hand_in(&field).await;
+            receipts.keep(at, races[at].receipt(&field));
+        }
+        assert!(receipts.check(copy, key).await.unwrap().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn while_nothing_is_lost_a_check_is_one_request_that_looks_at_no_paper() {
+    let (field, mut receipts) = (Field::open("--seats 2").await, Receipts::default());
+    let kept = Kept::finished(field.race().await);
+    kept.hand_in(&field).await;
+    (0..1000).for_each(|at| receipts.keep(at, kept.receipt(&field)));
+    field.sql("ALTER TABLE papers RENAME TO gone").await;
+    assert!(receipts.check(&field.copies[0], &kept.race.keys[0]).await.unwrap().is_empty());
+    let metrics = http_client(None).unwrap().get(format!("{}/metrics", field.urls[0]));
+    let metrics = metrics.send().await.unwrap().text().await.unwrap();
+    assert!(
+        metrics.lines().any(|it| it.ends_with(r#"/v1/books/{books}",status="200"} 1"#)),
+        "{metrics}"
+    );
+    assert!(!metrics.contains("/v1/receipts"), "{metrics}");
 }

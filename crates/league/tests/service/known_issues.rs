@@ -4,13 +4,11 @@ use std::time::Duration;
 
 use skidline_league::trials::Notary;
 use skidline_league_client::{Credentials, RaceState, unix_ms};
-use skidline_net::{fresh_key, fresh_life};
-use skidline_protocol::wire::{Ruling, Tally};
-use skidline_sync::{Frame, Hash, Outcome, Seats};
+use skidline_net::fresh_key;
+use skidline_protocol::wire::Ruling;
+use skidline_sync::{Frame, Seats};
 use tokio::time::timeout;
 
-use crate::abandoned::show;
-use crate::counting::{all_leave_but, all_leave_teams_but};
 use crate::field::*;
 use crate::requests::send;
 
@@ -102,29 +100,6 @@ async fn a_process_that_has_died_in_the_queue_unnoticed_is_not_called() {
     assert!(called.is_err(), "known issue L8: a dead process is called");
 }
 
-/// Seat 0 gives up on the rest, who race on as they wake. It is launched again, and that process has no certificate.
-#[tokio::test]
-#[should_panic(expected = "known issue L13")]
-async fn a_late_certificate_does_not_count_while_it_is_the_only_one() {
-    let field = Field::open("--seats 3 --hearing 0 --seconds 1").await;
-    let race = field.race().await;
-    let notary = race.start();
-    let late = notary.abandon(seat(1), Seats::NONE, Frame(1200), &order("120"));
-    for record in [notary.record(seat(0), Seats::NONE, None, None), late] {
-        field.record(&race, &record).await.unwrap();
-    }
-    field.until_rated(&race).await;
-    assert!(!field.places(&race).await.starts_with('3'), "known issue L13: it is rated last");
-}
-
-/// Their records are those of four honest seats, one of which gave up, and the others' those of four cheaters.
-#[tokio::test]
-#[should_panic(expected = "known issue L21")]
-async fn half_of_the_seats_cannot_pin_a_lead_by_having_one_of_them_stop_driving() {
-    let places = crate::abandoned::places_after_a_pinned_lead(8, 4).await;
-    assert!(places == "87123456", "known issue L21: it is rated as it stood 48 s before: {places}");
-}
-
 /// A player's call is lost on its way, and then with the database. So it asks again with the same life.
 #[tokio::test]
 #[should_panic(expected = "known issue L28")]
@@ -145,73 +120,6 @@ async fn an_old_database_calls_no_life_that_has_been_called_before() {
     let first = call().await.unwrap();
     field.sql("DELETE FROM tickets; DELETE FROM calls; DELETE FROM races").await;
     assert!(call().await.is_none_or(|it| it == first), "known issue L28: a life is in two rosters");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue L25")]
-async fn a_team_race_is_rated_by_teams_though_most_have_left_after_the_line() {
-    let field = Field::open("--seats 4").await;
-    let race = field.race().await;
-    let outcome =
-        Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking: order("0123") };
-    let result =
-        all_leave_teams_but(&race, vec![0, 1, 0, 1], 1).end(outcome, Tally::default(), None);
-    field.result(&race, &result).await.unwrap();
-    assert_eq!(field.moves(&race).await, "+-+-", "known issue L25: it is rated by seats");
-}
-
-/// Seat 2 has won and stayed. The log says only that it crossed the line no later than those who left.
-#[tokio::test]
-#[should_panic(expected = "known issue L25")]
-async fn the_last_key_cannot_give_its_win_to_another_afterwards() {
-    let field = Field::open("--seats 3").await;
-    let race = field.race().await;
-    for ranking in ["201", "021"] {
-        let mut notary = race.start();
-        notary.rule(removal(seat(0), Some(seats("02"))));
-        notary.signers = seats("12");
-        notary.rule(removal(seat(1), Some(seats("012"))));
-        notary.signers = seats("2");
-        field.result(&race, &notary.finish(order(ranking))).await.unwrap();
-    }
-    let places = field.places(&race).await;
-    assert!(places == "231", "known issue L25: the places are now {places}");
-}
-
-/// Seat 0 has restarted and raced on, and gives up on the rest. Seat 1 shows a certificate from after that.
-#[tokio::test]
-#[should_panic(expected = "known issue L13")]
-async fn half_of_the_records_protect_one_who_restarted_and_then_gave_up() {
-    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
-    let race = field.race().await;
-    let mut notary = race.start();
-    notary.admit(seat(0), fresh_life());
-    notary.drive_anew(seat(0));
-    show(&field, &race, &mut notary, ("02", "0123", 330), (240, "0123")).await;
-    show(&field, &race, &mut notary, ("1", "123", 1900), (1800, "1230")).await;
-    field.until_rated(&race).await;
-    let places = field.places(&race).await;
-    assert!(places == "1234", "known issue L13: it is rated last: {places}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue L13")]
-async fn most_records_protect_one_who_was_let_in_again_and_never_raced() {
-    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
-    let race = field.race().await;
-    let mut notary = race.start();
-    notary.admit(seat(0), fresh_life());
-    // Its first process drove until frame 330, and the rest raced on as they woke.
-    for by in order("023") {
-        let last = |it| (it, Frame(if it == seat(0) { 330 } else { 1900 }));
-        notary.last_inputs = order("0123").into_iter().map(last).collect();
-        let record = notary.abandon(by, Seats::NONE, Frame(240), &order("0123"));
-        field.record(&race, &record).await.unwrap();
-    }
-    show(&field, &race, &mut notary, ("1", "123", 1900), (1800, "1230")).await;
-    field.until_rated(&race).await;
-    let places = field.places(&race).await;
-    assert!(places == "1234", "known issue L13: it is rated last: {places}");
 }
 
 /// As when PostgreSQL fails over to a replica that lags. The second copy has never seen the request.

@@ -8,6 +8,7 @@ mod field;
 mod keeping;
 mod known_issues;
 mod pages;
+mod proofs;
 mod queue;
 mod requests;
 mod slow;

@@ -4,9 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
-use skidline_league_client::{Entry, Error, Paper, RacePage, RaceState};
+use skidline_league_client::{
+    Entry, Error, KeptPaper, Paper, RacePage, RaceState, Receipts, http_client,
+};
 use skidline_net::{DataFolder, fresh_key, read_key};
-use skidline_sync::{Abandonment, PROTOCOL_VERSION, RaceResult};
+use skidline_sync::{Abandonment, PROTOCOL_VERSION, RaceResult, Roster};
+use sqlx::migrate::{Migration, MigrationType, Migrator};
+use sqlx::{AssertSqlSafe, SqlSafeStr};
 
 use crate::field::*;
 
@@ -106,7 +110,7 @@ async fn an_old_race_is_judged_by_its_own_rules_and_a_new_one_never_by_those() {
         let (id, names) = (roster["race"].as_str().unwrap(), json!(["A", "B", "C", "D"]));
         field
             .sql(&format!(
-                "INSERT INTO races VALUES ('{id}', '{roster}', '{names}', 'open', NULL, 0, 0, 0)"
+                "INSERT INTO races VALUES ('{id}', '{roster}', '{names}', 'open', NULL, 0, 0, 0, 'null')"
             ))
             .await;
         for (result, due) in [(&first, RaceState::Finished), (&second, RaceState::Conflict)] {
@@ -117,4 +121,101 @@ async fn an_old_race_is_judged_by_its_own_rules_and_a_new_one_never_by_those() {
             }
         }
     }
+}
+
+/// Copies a SQLite file of the release 96d1da74 into `database`, which it gives that release's tables. For each row that is kept
+/// for good it gives a query, which finds it if it is as it was to the last column.
+async fn move_in(file: &Path, database: Option<&str>) -> Vec<String> {
+    let from = sqlx::SqlitePool::connect(&format!("sqlite://{}", file.display())).await.unwrap();
+    let texts = async |sql: String| -> Vec<String> {
+        sqlx::query_scalar(AssertSqlSafe(sql)).fetch_all(&from).await.unwrap()
+    };
+    let (mut inserts, mut finds) = (String::new(), Vec::new());
+    for table in texts(
+        "SELECT name FROM sqlite_master WHERE type = 'table' AND name NOT LIKE '%sqlx%'".into(),
+    )
+    .await
+    {
+        let columns = texts(format!("SELECT name FROM pragma_table_info('{table}')")).await;
+        let row = |each: &dyn Fn(&String) -> String, between| {
+            format!(
+                "SELECT {} FROM {table}",
+                Vec::from_iter(columns.iter().map(each)).join(between)
+            )
+        };
+        for values in texts(row(&|it| format!("quote({it})"), " || ',' || ")).await {
+            inserts += &format!("INSERT INTO {table} VALUES ({values});");
+        }
+        // The rest is swept, or says when the league was up.
+        if ["players", "races", "papers", "placings", "links"].contains(&&*table) {
+            let is_same = |it: &String| format!("'{it} IS NOT DISTINCT FROM ' || quote({it})");
+            let rows = texts(row(&is_same, " || ' AND ' || ")).await;
+            finds
+                .extend(rows.iter().map(|it| format!("SELECT 1 AS found FROM {table} WHERE {it}")));
+        }
+    }
+    from.close().await;
+    if let Some(database) = database {
+        let to = sqlx::PgPool::connect(database).await.unwrap();
+        let migration = |(version, name): (i64, &'static str)| {
+            let path = format!("{}/migrations/{version}_{name}.sql", env!("CARGO_MANIFEST_DIR"));
+            let sql = AssertSqlSafe(fs::read_to_string(path).unwrap()).into_sql_str();
+            Migration::new(version, name.into(), MigrationType::Simple, sql, false)
+        };
+        let released = (1..).zip(["league", "holds", "fairness"]).map(migration).collect();
+        Migrator::with_migrations(released).run(&to).await.unwrap();
+        sqlx::raw_sql(AssertSqlSafe(inserts)).execute(&to).await.unwrap();
+    }
+    finds
+}
+
+#[tokio::test]
+async fn a_database_of_protocol_4_is_migrated_whole_and_goes_on() {
+    let (saved, folder) = (fixture("../saved-by-96d1da74"), tempfile::tempdir().unwrap());
+    copy_folder(&saved.join("league"), folder.path());
+    copy_folder(&saved.join("player"), &folder.path().join("player"));
+    let database = fresh_database().await;
+    let finds = move_in(&folder.path().join("league.sqlite"), database.as_deref()).await;
+    let field = Field::open_in(folder, database, "--seats 2").await;
+    // Four players, and three races with a paper and four placings each.
+    assert!(finds.len() >= 4 + 3 * 6);
+    for find in &finds {
+        assert_eq!(field.count(find).await, 1, "{find}");
+    }
+
+    let (copy, data) = (&field.copies[0], field.settings.data.join("player"));
+    let key = read_key(&data.join("player.key")).unwrap();
+    let races = fs::read_dir(data.join(format!("league-{:?}", copy.league()))).unwrap();
+    let races = Vec::from_iter(races.map(|it| it.unwrap().path()));
+    let (mut receipts, mut renewed) = (Receipts::default(), 0);
+    let receipt = |race: &Path| {
+        Paper::read(&DataFolder::new(race)).unwrap().unwrap().receipt(&copy.league()).unwrap()
+    };
+    races.iter().for_each(|race| receipts.keep(race, receipt(race)));
+    for doubted in receipts.check(copy, &key).await.unwrap() {
+        let (race, name) = (doubted.paper, doubted.paper.file_name().unwrap().to_str().unwrap());
+        assert!(!doubted.is_lost);
+        copy.hand_in_saved(&key, name, &DataFolder::new(race)).await.unwrap().unwrap();
+        receipts.keep(race, receipt(race));
+        renewed += 1;
+
+        let path = format!("/v1/races/{name}");
+        let roster: Roster = copy.get(&format!("{path}/roster")).await.unwrap();
+        let papers: Vec<KeptPaper> = copy.get(&format!("{path}/papers")).await.unwrap();
+        let result: RaceResult =
+            copy.get(&format!("{path}/papers/{}", papers[0].name)).await.unwrap();
+        assert!(result.protocol() == 4 && result.verify(&roster).is_ok());
+    }
+    assert!(renewed == 3 && receipts.check(copy, &key).await.unwrap().is_empty());
+    let board: Value = copy.get("/v1/leaderboard").await.unwrap();
+    assert_eq!(
+        board,
+        serde_json::from_str::<Value>(&text("../saved-by-96d1da74/leaderboard.json")).unwrap()
+    );
+    let search = http_client(None).unwrap().get(format!("{}/players?q=aD", field.urls[0]));
+    assert!(search.send().await.unwrap().text().await.unwrap().contains(&key.public().to_string()));
+
+    let race = field.race_of(&[key.clone(), fresh_key()]).await;
+    field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+    assert!(field.standings(&race).await.iter().any(|it| it.key == key.public() && it.races == 4));
 }

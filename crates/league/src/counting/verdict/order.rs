@@ -12,13 +12,22 @@ use crate::rating::{Fate, Note, Pairs};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Finishers {
     pub seats: Seats,
-    /// For each seat, how many of those had crossed the line before it.
+    /// For each seat, those that it puts ahead of that.
+    #[serde(default)]
+    pub beaten_by: Vec<Seats>,
+    /// In place of that for version 4: for each seat, how many of `seats` had crossed the line before it.
     pub ahead: Vec<usize>,
 }
 
 impl Finishers {
+    /// By what it says of the pair, or else by a finisher who came between them.
     fn compare(&self, one: Seat, other: Seat) -> Ordering {
-        self.ahead.get(one.index()).cmp(&self.ahead.get(other.index()))
+        let beat = |a, b: Seat| self.beaten_by.get(b.index()).is_some_and(|it| it.contains(a));
+        let by_way_of_one = |a, b| self.seats.iter().any(|it| beat(a, it) && beat(it, b));
+        beat(other, one)
+            .cmp(&beat(one, other))
+            .then(by_way_of_one(other, one).cmp(&by_way_of_one(one, other)))
+            .then(self.ahead.get(one.index()).cmp(&self.ahead.get(other.index())))
     }
 }
 

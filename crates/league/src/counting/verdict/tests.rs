@@ -1,4 +1,4 @@
-use skidline_protocol::wire::{Ballot, Certificate, Decision, Finisher, Vote};
+use skidline_protocol::wire::{Ballot, Certificate, Decision, Finisher, Ruling, Vote};
 use skidline_sync::{Change, Why};
 
 use super::*;
@@ -31,38 +31,50 @@ fn lists<T: Copy>(of: &[T], len: usize) -> Vec<Vec<T>> {
 }
 
 /// The seats that are removed, in seat order, and what the log then says of them.
-fn gone(race: &[Did]) -> (Vec<Seat>, Finishers) {
-    let (seats, did) = (Seats::first(SEATS), |seat: Seat| race[seat.index()]);
-    let removed = Vec::from_iter(seats.filter(|it| !matches!(did(it), Stay { .. })));
+fn gone(race: &[Did], version: u32) -> (Vec<Seat>, Finishers) {
+    let (seats, crossed) = (Seats::first(SEATS), |seat: Seat| race[seat.index()].crossed());
+    let removed = Vec::from_iter(seats.filter(|it| !matches!(race[it.index()], Stay { .. })));
+    let leavers = seats.filter(|it| matches!(race[it.index()], Leave { .. }));
+    let ahead = |seat| seats.filter(|it| crossed(it) < crossed(seat));
+    if version == 4 {
+        let ahead = seats.iter().map(|it| (ahead(it) & leavers).len()).collect();
+        return (removed, Finishers { seats: leavers, ahead, beaten_by: Vec::new() });
+    }
     let entry = |&seat: &Seat| {
         let frame = Frame(seat.index() as i32);
         let decisions = vec![Decision { seat, change: Change::Remove, frame, why: Why::Left }];
-        let no_later = seats.filter(|it| did(it).crossed() <= did(seat).crossed());
-        let finishers = matches!(did(seat), Leave { .. }).then_some(Finisher {
-            seat,
-            ahead: Seats::NONE,
-            open: no_later,
-        });
+        let open = seats.without(seat).filter(|it| crossed(it) == crossed(seat));
+        let finishers =
+            leavers.contains(seat).then_some(Finisher { seat, ahead: ahead(seat), open });
         let ruling = Ruling::Record { frame, decisions, finishers: Vec::from_iter(finishers) };
         let body = Vote { height: 0, round: 0, ballot: Ballot::Precommit(ruling) };
         Certificate { body, signatures: Vec::new() }
     };
-    let finishers = Finishers::of(&Vec::from_iter(removed.iter().map(entry)), seats);
+    let finishers = Evidence::of_log(&Vec::from_iter(removed.iter().map(entry)), seats).finishers;
     (removed, finishers)
 }
 
 /// Whether the papers put `one` ahead of `other`, by what happened and not by tiers.
-fn is_shown(race: &[Did], standings: &[Seat], cheaters: Seats, one: Seat, other: Seat) -> bool {
+fn is_shown(
+    (race, version): (&[Did], u32),
+    standings: &[Seat],
+    cheaters: Seats,
+    one: Seat,
+    other: Seat,
+) -> bool {
     let (its, others) = (race[one.index()], race[other.index()]);
-    let left_between = |from: Did, to: Did| {
-        let between = from.crossed()..to.crossed();
-        race.iter().any(|it| matches!(it, Leave { crossed } if between.contains(crossed)))
+    let has_left = |it: Did| matches!(it, Leave { .. });
+    // Version 4 said of a finisher who had crossed no later. Now the log has each finisher's own place.
+    let is_fixed = |from: Did, to: Did| {
+        let between = from.crossed() + u8::from(version > 4)..to.crossed();
+        race.iter().any(|&it| has_left(it) && between.contains(&it.crossed()))
+            || version > 4 && from.crossed() < to.crossed() && (has_left(from) || has_left(to))
     };
     match (its, others) {
         _ if cheaters.contains(one) || cheaters.contains(other) => cheaters.contains(other),
         (Quit, _) | (_, Quit) => others == Quit && (its != Quit || one > other),
-        _ if left_between(its, others) => true,
-        _ if left_between(others, its) => false,
+        _ if is_fixed(its, others) => true,
+        _ if is_fixed(others, its) => false,
         _ => standings.iter().skip_while(|&&it| it != one).any(|&it| it == other),
     }
 }
@@ -75,14 +87,16 @@ fn the_pairs_that_the_papers_order_are_rated_if_they_are_all_or_there_is_a_finis
     deeds.extend((1..=4).flat_map(|crossed| [Stay { crossed }, Leave { crossed }]));
     // Each race comes in every order of its seats, so one order of the standings stands for all.
     let standings = [&all[..], &[], &all[..2], &all[1..], &[all[1], all[0], all[1]]];
-    for race in lists(&deeds, SEATS) {
+    for (race, version) in
+        lists(&deeds, SEATS).into_iter().flat_map(|it| [(it.clone(), 4), (it, 5)])
+    {
         let showed_up = seats.filter(|it| race[it.index()] != NeverCome);
-        let (removed, finishers) = gone(&race);
+        let (removed, finishers) = gone(&race, version);
         for cheaters in showed_up.iter().map(|it| Seats::NONE.with(it)).chain([Seats::NONE]) {
             for (n, ranking) in standings.into_iter().enumerate() {
                 // A seat that is in them twice is where it first is.
                 let meant = if n == 4 { &ranking[..2] } else { ranking };
-                let is_ahead = |a, b| a != b && is_shown(&race, meant, cheaters, a, b);
+                let is_ahead = |a, b| a != b && is_shown((&race, version), meant, cheaters, a, b);
                 let is_ordered = |a, b| a == b || is_ahead(a, b) || is_ahead(b, a);
                 let is_known = showed_up.iter().all(|a| showed_up.iter().all(|b| is_ordered(a, b)));
                 let is_rated = is_known || race.iter().any(|it| matches!(it, Leave { .. }));
@@ -116,8 +130,81 @@ fn the_pairs_that_the_papers_order_are_rated_if_they_are_all_or_there_is_a_finis
 #[test]
 fn a_dead_heat_of_a_leaver_and_one_who_stayed_goes_by_the_standings() {
     let race = [Leave { crossed: 1 }, Stay { crossed: 1 }, Stay { crossed: 2 }, Quit];
-    let (seats, (removed, finishers)) = (Seats::first(SEATS), gone(&race));
+    let (seats, (removed, finishers)) = (Seats::first(SEATS), gone(&race, 5));
     let standings = Vec::from_iter(seats);
     let fates = as_it_stood(seats, seats, &standings, (&removed, &finishers), Seats::NONE);
     assert_eq!(Vec::from_iter(fates.iter().map(|it| it.place)), [1, 2, 3, 4].map(Some));
+}
+
+fn fixture(path: &str) -> String {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/protocol-4");
+    std::fs::read_to_string(format!("{folder}/{path}")).unwrap()
+}
+
+#[test]
+fn papers_of_version_4_are_read_by_its_own_rules() {
+    let roster = |race| serde_json::from_str(&fixture(&format!("{race}/roster.json"))).unwrap();
+    let record = Abandonment::from_json(&fixture("abandoned/data/abandonment.json")).unwrap();
+    for by in 0..2 {
+        let paper = of_record(&record, by, &roster("abandoned")).unwrap();
+        let it = paper.gist.record().unwrap();
+        assert_eq!((it.interval, it.shows_inputs()), (120, by == it.seat.index()));
+    }
+    for race in ["clean", "left", "struck-and-void"] {
+        let file = fixture(&format!("{race}/data/result.json"));
+        let (result, roster) = (RaceResult::from_json(&file).unwrap(), roster(race));
+        let removed = Seats::from_iter(result.verify(&roster).unwrap().removed);
+        assert_eq!(Evidence::of(&file, &roster).unwrap().members, roster.seats() - removed);
+        let Gist::Result(_, fates) = of_result(&result, &roster).unwrap().gist else { panic!() };
+        assert!(fates.iter().all(|it| it.place.is_some()), "{race}: {fates:?}");
+    }
+}
+
+/// Each side is the seats whose records are alike, their certificate's frame, and the last inputs that they show, with the terms.
+/// They are as the release of version 4 saved them.
+#[test]
+fn in_version_4_a_late_certificate_gives_way_to_one_from_before_a_members_last_input() {
+    type Side = (&'static [u8], i32, &'static [(u8, i32, u8)]);
+    let late: Side = (&[1], 1800, &[(1, 1900, 0), (2, 1900, 0), (3, 1900, 0)]);
+    let cases: [(&str, usize, bool, [Side; 2], i32); 6] = [
+        ("a cheater in a paused quorum", 4, false, [(&[2], 240, &[(0, 330, 0)]), late], 240),
+        ("it had restarted", 4, true, [(&[0, 2, 3], 240, &[(0, 330, 1)]), late], 240),
+        ("quitters", 4, false, [(&[0, 1], 120, &[(0, 130, 0)]), (&[2], 720, &[(0, 400, 0)])], 720),
+        (
+            "it never raced",
+            4,
+            true,
+            [(&[0], 120, &[(0, 130, 0)]), (&[2], 720, &[(1, 730, 0)])],
+            720,
+        ),
+        (
+            "they say that it did",
+            4,
+            true,
+            [(&[0, 1], 120, &[(0, 130, 1)]), (&[2, 3], 720, &[])],
+            720,
+        ),
+        (
+            "a minority's lead",
+            5,
+            false,
+            [(&[0, 1], 120, &[(0, 130, 0)]), (&[2, 3, 4], 3000, &[])],
+            3000,
+        ),
+    ];
+    for (case, seats, has_restarted, sides, due) in cases {
+        let records = |(by, frame, inputs): Side| {
+            let record = move |seat| {
+                serde_json::json!({
+                    "seat": seat, "last_inputs": inputs, "admissions": Vec::from_iter(has_restarted.then_some((0, 1))),
+                    "interval": 120, "showed_up": 255, "removed": [], "finishers": { "seats": 0, "ahead": [0, 0, 0, 0] },
+                    "cheater": null, "ranking": [], "progress": [false, frame, 1],
+                })
+            };
+            by.iter().map(move |it| serde_json::from_value::<Record>(record(it)).unwrap())
+        };
+        let records = Vec::from_iter(sides.into_iter().flat_map(records));
+        let rated_by = newest(&Vec::from_iter(&records), Seats::first(seats)).unwrap();
+        assert_eq!(rated_by.progress.1, Some(Frame(due)), "{case}");
+    }
 }
