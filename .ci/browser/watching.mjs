@@ -79,7 +79,7 @@ export async function spectators() {
   return { page, tab: tabs[0], file: await racer.save("replay") };
 }
 
-/** The file that a browser saved, from another server, and a native seat's three files, from the disk. */
+/** The file that a browser saved, from another server, and a native seat's files, from the disk. */
 export async function replays({ page, tab, file }) {
   const files = { "/good": file, "/changed": file.replace('"value":1,', '"value":0,') };
   await serveFiles((path) => files[path]);
@@ -113,8 +113,9 @@ export async function replays({ page, tab, file }) {
 
   await open("replay", "files");
   const folder = sh(`dirname $(find ${out}/Ann -name inputs.replay)`);
-  await (await tab.page.$("#files")).uploadFile(...["inputs.replay", "result.json", "roster.json"].map((name) => `${folder}/${name}`));
+  await (await tab.page.$("#files")).uploadFile(...["inputs.replay", "result.json", "roster.json", "card"].map((name) => `${folder}/${name}`));
   await tab.reaches("replay");
+  assert.match(await tab.text("#which"), /^Result verified, signed by \d of 4: Racer, /);
   await seek(Number(await tab.page.$eval("#seek", (slider) => slider.max)));
   await tab.shoot("finish");
 }
@@ -148,11 +149,13 @@ export async function leagueLinks() {
 }
 
 async function bridge(page) {
-  const keys = [0, 1].map((seat) => `${sh(`${skidline} keygen ${out}/${seat}.key`)}@${HERE}:700${seat}`);
-  sh(`${skidline} roster --can-run-twice ${keys.join(" ")} --out ${out}/roster.json`);
+  for (const seat of [0, 1]) sh(`${skidline} keygen ${out}/${seat}.key`);
   const browser = await chromium();
   const flags = (seat) => [`--key=${out}/${seat}.key`, `--roster=${out}/roster.json`, `--data=${out}/${seat}`, `--feed=${HERE}:0`, "--seconds=30"];
-  const [peer] = [0, 1].map((seat) => program(`peer${seat}`, [skidline, "peer", ...flags(seat)]));
+  const peers = [0, 1].map((seat) => program(`peer${seat}`, [skidline, "peer", "--announce", `--listen=${HERE}:700${seat}`, ...flags(seat)]));
+  const entries = await Promise.all(peers.map((it) => it.says(/\w+\+\w+@\S+(?=\n)/)));
+  sh(`${skidline} roster ${entries.join(" ")} --out ${out}/roster.json`);
+  const [peer] = peers;
   const relay = program("relay", [skidline, "watch", await peer.says(/skidline:watch=\S+/), "--headless", `--server=${page}`]);
   await relay.says(/Watching from frame/);
   await sleep(5000);
