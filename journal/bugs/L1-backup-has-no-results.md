@@ -36,6 +36,6 @@ never did. So no abandoned race fines anyone now ([L13](L13-fined-for-outwaiting
 - `tools/league/torture.py` now runs in CI, on both databases.
 
 ## Cost
-A league whose key comes from `keygen` needs `init` once. Each player makes one more request every 30 s, and one for each 64 saved races as it starts.
+A league whose key comes from `keygen` needs `init` once. Each player makes [one more request](../receipts.md) every 30 s.
 There are two new routes. After a restore, races count in the order of their return, so ratings are near what they were and not the same.
 If the quitters of a lost race never hand in a record, it is never rated. A game with its own client has to ask for itself.

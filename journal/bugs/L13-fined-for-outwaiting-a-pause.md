@@ -1,6 +1,6 @@
 # L13. A player who gave up on a paused quorum was fined as the quitter
 
-**State:** fixed, but for its place while no honest record with standings is in. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 Three of four were stopped for 63 s, and the fourth gave up. All handed in records. The one that never failed was fined 10.79, and each of the others 3.67.
@@ -12,7 +12,8 @@ The league took the seats' word for who had gone, and silence for a confession. 
 ## Fix
 No word of a seat counts any more, and all the rules that weighed them are deleted.
 - Nobody is fined for an abandoned race. A proved cheater still is.
-- Every record has the last signed input of each seat. A certificate from after a member's last input gives way to one from less than two checkpoints before it (`verdict.rs::newest`).
+- From version 5, each checkpoint vote says whether its standings are fair, and the league rates by the newest certificate that a quorum called so. That needs no other record to be in.
+- For races of version 4, every record has the last signed input of each seat. A certificate from after a member's last input gives way to one from less than two checkpoints before it (`verdict.rs::newest`).
   Only that member can sign a later input, and an honest record keeps a quitter from claiming an earlier one.
 
 ## What failed
@@ -24,7 +25,7 @@ To fine only those who own up would fine the honest for a crash, and no liar. To
 A tester then had two quitters of four choose any earlier standings, in 8 of 8 real races. One of them had a new process admitted that never raced, so honest records showed no input of that seat, and its own early record did.
 Only an input of a seat's latest process counts now (`a_process_that_never_raced_lets_no_quitters_choose_the_standings`). So one who gave up, and is then admitted again without racing, is not protected from a cheater's late certificate.
 
-## What is left
+## What was left in version 4
 While the cheater's certificate is the only one, it counts. That takes a restart or the silence of the player who gave up, and of every honest sleeper, and it ends with the first of their records.
 One more rule was tried: standings from after a member's last input rate nobody, while only one seat shows them. Its test below then passed, but two quitters of four erased a defeat whenever one honest record was missing
 (`quitters_cannot_have_the_race_rated_from_long_before_their_last_inputs`, `a_process_that_never_raced_lets_no_quitters_choose_the_standings`). The league has the same papers in both cases.
@@ -36,8 +37,9 @@ A member that stops driving but stays heard pins the standings, if half of the s
 In `crates/league/tests/service/abandoned.rs`: `nobody_is_fined_for_an_abandoned_race_whatever_the_records_say`, `a_cheater_in_a_paused_quorum_cannot_have_the_one_who_gave_up_rated_last`,
 `quitters_cannot_have_the_race_rated_from_long_before_their_last_inputs`, `quitters_that_own_up_do_not_choose_the_standings` and `a_restart_lets_no_quitters_choose_the_standings`.
 The first was seen to fail with a fine for silence put back, though not with all of the old rules.
-In `crates/lab/tests/faults/abandonment.rs`: `every_record_shows_the_last_input_of_one_who_gave_up`. `a_late_certificate_does_not_count_while_it_is_the_only_one` in `known_issues.rs` is expected to fail,
-and so are `half_of_the_records_protect_one_who_restarted_and_then_gave_up` and `most_records_protect_one_who_was_let_in_again_and_never_raced`. Those are the price of the rules that keep quitters from choosing the standings.
+In `crates/lab/tests/faults/abandonment.rs`: `every_record_shows_the_last_input_of_one_who_gave_up`. 
+The three cases that version 4 failed now pass, in `abandoned.rs`: `a_late_certificate_does_not_count_while_it_is_the_only_one`, `half_of_the_records_protect_one_who_restarted_and_then_gave_up` and `most_records_protect_one_who_was_let_in_again_and_never_raced`.
+A quorum signs their late certificate, and only the liar calls it fair. `in_version_4_a_late_certificate_gives_way_to_one_from_before_a_members_last_input` keeps the old rule to its cases.
 
 ## Cost
 Quitting can lock in a lead ([L21](L21-quitting-can-lock-in-a-lead.md)). That gives up what `docs/league.md` said, that whoever dropped out is fined. It was none of the numbered promises.

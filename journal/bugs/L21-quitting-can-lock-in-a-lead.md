@@ -7,7 +7,7 @@ It is the price of [L13](L13-fined-for-outwaiting-a-pause.md). In `skidline leag
 With the fine it lost 14 and 39, in a longer season. One who quits when losing still gains nothing, and an honest player who meets quitters loses 0.5 at most.
 
 ## Cause
-Half of the seats can deny a result, and the race is then rated as it stood. If one of them has stopped driving, it can be as it stood at any time since ([L24](L24-a-pinned-lead.md)).
+Half of the seats can deny a result, and the race is then rated as it stood.
 
 ## What was tried
 In a duel whose line fails at one end, each hands in just the record that it would if the other had quit. So any rule that costs a quitter something costs one who stayed the same. A fine by likelihood

@@ -1,6 +1,6 @@
 # L22. The last key of a race could undo it for free
 
-**State:** fixed for one key, and open for two. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 All but one seat had left. That one let in a new life of its own, and signed a second result. Both verified, and no key was named. So a loser could undo a race whose winner had left after the line.
@@ -9,16 +9,20 @@ All but one seat had left. That one let in a new life of its own, and signed a s
 Any two results undid a race, since a quorum of liars was taken to be behind them. But one seat that is left alone is a quorum.
 
 ## Fix
-If the logs part only where one member was left, the result that places it worst counts (`verdict.rs::left_alone`). The places of those who had left are fixed in all of them.
+If the logs part only where one member was left, the result that places it worst counts (`verdict.rs::judge`). The places of those who had left are fixed in all of them.
 A tester got round that with teams, and with a void ([L25](L25-the-last-key-writes-the-teams.md)).
 
-## What is left
-The last two, or most of the last few, can still undo a race whose winner has left. With new lives, nobody is fined. To let one result stand there would break P55 again, and honest seats can be among three.
-And the last quorum can hand in nothing ([W5](W5-one-key-writes-the-ending.md)). A player who has left holds no paper, so that race is never rated.
+With two or more left, a race is undone only from where its logs part (`verdict.rs::undone`). The places that the shared rulings fixed are rated [pair by pair](L30-the-last-few-leave-the-winner-out.md), and keys that are named for both results are last.
+A seat that is removed after the line hands in a record, so the last few can't hide its place by handing in nothing.
+
+## What failed
+The first trial left the named keys out of the order. The runner-up of four was then rated only against the winner, and fell from 25 to 22.4.
+
+Exact places were meant to delete the rule for one key. But without it that key could undo a race that all the others had quit before the line, since its log has no finisher.
 
 ## Tests
-`the_last_two_cannot_undo_a_race_with_a_second_result` in `known_issues.rs` is expected to fail.
-`nor_can_it_undo_the_race_with_a_second_result` in `crates/league/tests/service/counting.rs`.
+In `crates/league/tests/service/counting.rs`: `nor_can_it_undo_the_race_with_a_second_result`, `the_last_two_cannot_undo_a_race_with_a_second_result`, `a_runner_up_loses_nothing_when_the_last_two_are_named_for_two_results`
+and `of_two_results_only_the_places_count_that_were_fixed_before_their_logs_part`. In `abandoned.rs`: `the_last_few_cannot_hide_a_win_by_silence`.
 
 ## Cost
-It is an exception to P55, that two results undo a race. That key is not fined, even if one process of it signed both.
+It rewords P55, that two results undo a race. A key that was left alone is not fined for two finishes, even if one process of it signed both.

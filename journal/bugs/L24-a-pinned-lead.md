@@ -1,6 +1,6 @@
 # L24. A member that stopped driving pinned the standings of an abandoned race
 
-**State:** fixed for a minority, and open for half of the seats. **Found by:** a review, and a tester.
+**State:** fixed. **Found by:** a review, and a tester.
 
 ## How it showed
 - One quitter stops driving and stays heard, while its friends race on. If they then lose, they quit, and show the certificate from its last input. That was rated, though it was 48 s old. It can also sign a later input afterwards, and so choose any standings since.
@@ -10,6 +10,8 @@
 The rule of [L13](L13-fined-for-outwaiting-a-pause.md) took any member whose inputs end for one that had given up, and believed any input that it had signed. No honest record has one of a process that never raced.
 
 ## Fix
+From version 5 a certificate says whether it is fair, so the league takes the newest and looks at no inputs. The rest of this page is the rule for races of version 4.
+
 Half of the members can deny a result, so among more than half one is honest (`verdict.rs::newest`).
 - A certificate counts if more than half show it or a later one, since no honest record has one from after a player gave up. That stops two quitters of five, and three of seven, once the others' records are in.
 - The last input of a process that was admitted after the start counts only if more than half show an input of that process.
@@ -22,11 +24,11 @@ Cheaters can bring that about: they hold the race up for a minute, and go on onc
 - To rate nobody by standings that are old is the same, and lets one cheater do it too after a pause.
 - To ask for the suspension in the log fails, since half can keep it from being recorded.
 
-The mend would be in the race: honest seats would have to sign something that they sign only while nobody can have given up. That changes the wire.
+So the mend had to be in the race: honest seats sign the fair bit only while nobody can have given up.
 
 ## Tests
 In `crates/league/tests/service/abandoned.rs`: `a_minority_cannot_pin_a_lead_by_having_one_of_it_stop_driving`, `nor_does_an_input_of_that_process_which_only_the_quitters_show` and `the_last_input_of_a_restarted_player_counts_if_most_seats_show_it`.
-`half_of_the_seats_cannot_pin_a_lead_by_having_one_of_them_stop_driving` in `known_issues.rs` is expected to fail.
+`nor_can_half_of_the_seats` is the case that version 4 failed.
 
 ## Cost
-A player who restarted or came late, and then gave up, is safe from a cheater's late certificate only once most seats' records are in. One honest record was enough.
+In version 4, a player who restarted or came late, and then gave up, is safe from a cheater's late certificate only once most seats' records are in. One honest record was enough.

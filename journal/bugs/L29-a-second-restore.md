@@ -9,10 +9,12 @@
 It asks about all of its races only if one of the latest 64 is lost.
 
 ## Fix
-It also asks about all of them after it has handed any in again (`online/src/league/outbox.rs`).
+Each receipt names [a folio](../receipts.md), which no restored database ever reaches again. So every receipt is checked each time, whatever has been handed in since.
+
+The first fix was this: it also asks about all of them after it has handed any in again. With the other rules of its kind, that cost 56 ms a race.
 
 ## Tests
-`every_race_is_asked_about_again_once_lost_ones_have_been_dealt_with` in `crates/online/src/league/outbox/tests.rs`. It shows that rule, with no league. That crate's unit tests were not run by `cargo test --workspace`, and now are.
+`a_player_finds_every_lost_paper_whatever_has_been_handed_in_since` in `crates/league/tests/service/keeping.rs` restores twice, and has a rival come first.
 
 ## Cost
-After a restore, one more request for each 64 races of a player.
+A folio in each receipt.

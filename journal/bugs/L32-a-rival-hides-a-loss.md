@@ -9,11 +9,12 @@ A player had one race against a rival who was gone, and then 64 against another.
 `join` took it that a league which has the latest 64 races has the older ones too. [L29](L29-a-second-restore.md) mended that only for races which it had handed in again itself.
 
 ## Fix
-Each check also asks about 64 of the older races, in turn (`online/src/league/outbox.rs::due`).
+Each receipt names [a folio](../receipts.md), which no restored database ever reaches again. So every receipt is checked each time, whatever has been handed in since.
+
+The first fix was this: each check also asks about 64 of the older races, in turn. With the other rules of its kind, that cost 56 ms a race.
 
 ## Tests
-`every_race_is_asked_about_in_turn_though_none_is_known_to_be_lost` in `crates/online/src/league/outbox/tests.rs`. It shows that rule, with no league.
+`a_player_finds_every_lost_paper_whatever_has_been_handed_in_since` in `crates/league/tests/service/keeping.rs` restores twice, and has a rival come first.
 
 ## Cost
-One more request every 30 s from a player with over 64 races. A loss that is hidden in this way takes up to 30 s for each 64 races to be found: 8 minutes for a thousand.
-Asking about all of them each time would make the league's load grow with its age.
+A folio in each receipt.

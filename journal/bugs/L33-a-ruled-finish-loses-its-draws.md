@@ -10,7 +10,6 @@ The league took a record to have only an order of seats, as standings do. But it
 
 ## Fix
 The draws and teams are read from the log of the record that counts (`verdict.rs::abandoned`). Teams count only as [they would in a result](L25-the-last-key-writes-the-teams.md). A proved cheater shares in neither.
-Standings still have no teams, so a team race that ends before its finish is rated by seats.
 
 ## Tests
 `a_record_of_a_finish_is_rated_with_its_draws_and_teams` in `crates/league/tests/service/abandoned.rs`.

@@ -125,7 +125,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L10. With a full, read-only or slow disk, `join --league` neither rejoined nor handed in](L10-a-players-full-disk.md) | fixed | None known |
 | [L11. In an abandoned race, those who stayed were fined if they signed their records at different times](L11-those-who-stayed-are-fined.md) | fixed | Quitting can lock in a lead ([L21](L21-quitting-can-lock-in-a-lead.md)) |
 | [L12. A paused copy had its waiting players called, marked as no-shows and barred](L12-barred-for-a-paused-copy.md) | fixed | A league that takes over 2 s to answer, beyond the 3 s that it holds a request, is asked twice |
-| [L13. A player who gave up on a paused quorum was fined as the quitter](L13-fined-for-outwaiting-a-pause.md) | fixed, but for its place while no honest record with standings is in | Quitting can lock in a lead ([L21](L21-quitting-can-lock-in-a-lead.md)) |
+| [L13. A player who gave up on a paused quorum was fined as the quitter](L13-fined-for-outwaiting-a-pause.md) | fixed | Quitting can lock in a lead ([L21](L21-quitting-can-lock-in-a-lead.md)) |
 | [L14. The league's own outage used up a hearing, and the signers of a result were fined](L14-an-outage-ends-the-hearing.md) | fixed | Two small reads and writes a second for each copy, and three new columns |
 | [L15. Confirmed results were lost if PostgreSQL's `synchronous_commit` was turned off under a running copy](L15-a-reload-loses-results.md) | fixed | A server's `local` or `remote_write` is raised to `on`, so commits wait for a synchronous standby's disk |
 | [L16. A copy that was paused as it started kept every other from starting](L16-a-paused-start-blocks-every-start.md) | fixed | A copy that is paused for 10 s just then fails to start |
@@ -133,18 +133,22 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L18. With a stuck disk `join --league` missed its race, and after a refusal it kept its papers](L18-the-outbox-holds-up-the-queue.md) | fixed | One more thread |
 | [L19. On SQLite, matching a long queue kept requests waiting until they failed](L19-matching-starves-sqlite.md) | fixed | None known |
 | [L21. Quitting can lock in a lead](L21-quitting-can-lock-in-a-lead.md) | open, and has no fix that fines nobody without proof | None |
-| [L22. The last key of a race could undo it for free](L22-the-last-key-undoes-a-race.md) | fixed for one key, and open for two | It is an exception to P55, that two results undo a race |
+| [L22. The last key of a race could undo it for free](L22-the-last-key-undoes-a-race.md) | fixed | It rewords P55: two results undo a race only from where their logs part |
 | [L23. A long result got no receipt over a thin uplink](L23-a-long-paper-on-a-thin-uplink.md) | fixed, while the league has a place for a slow sender | Slow bodies can hold 280 MB of a copy, and a proxy must pass a body on as it comes |
-| [L24. A member that stopped driving pinned the standings of an abandoned race](L24-a-pinned-lead.md) | fixed for a minority, and open for half of the seats | One who restarted and then gave up needs most seats' records, and not one |
-| [L25. The last key of a race could still undo it, by its teams or a void](L25-the-last-key-writes-the-teams.md) | fixed in part | A team race that most have left is rated by each seat's own place |
-| [L26. A rival on the path could change the inputs in a record, and turn its defeat into a win](L26-a-records-inputs-are-not-signed.md) | fixed for the league, and open for `verify` | A record that another seat hands in shows no inputs |
+| [L24. A member that stopped driving pinned the standings of an abandoned race](L24-a-pinned-lead.md) | fixed | A bit in each checkpoint vote |
+| [L25. The last key of a race could still undo it, by its teams or a void](L25-the-last-key-writes-the-teams.md) | fixed | A game's teams can't change in a race |
+| [L26. A rival on the path could change the inputs in a record, and turn its defeat into a win](L26-a-records-inputs-are-not-signed.md) | fixed | A hash in each record |
 | [L27. After an upgrade, the same record rated its race anew](L27-an-old-record-again.md) | fixed | None |
 | [L28. Across a restore, a request was good twice, and one life was called twice](L28-twice-across-a-restore.md) | fixed for requests, and open for a life that asks again | A request that is on its way as a copy starts is made twice |
-| [L29. A second restore during the recovery from a first could go unnoticed](L29-a-second-restore.md) | fixed | One more round of requests after a restore |
-| [L30. The last few keys could leave the winner out of a void or a record](L30-the-last-few-leave-the-winner-out.md) | fixed if the papers order every seat, and otherwise open | A void or abandoned race with two seats in no known order rates nobody |
+| [L29. A second restore during the recovery from a first could go unnoticed](L29-a-second-restore.md) | fixed | A folio in each receipt |
+| [L30. The last few keys could leave the winner out of a void or a record](L30-the-last-few-leave-the-winner-out.md) | fixed | A page may show places such as 1, 2, 2, 2 |
 | [L31. The last key could have a no-show rated last](L31-a-no-show-is-written-in.md) | fixed | One more reading of each result's log |
-| [L32. After a restore, a rival's hand-in hid the loss of an older race](L32-a-rival-hides-a-loss.md) | fixed | One more request every 30 s from a player with over 64 races |
+| [L32. After a restore, a rival's hand-in hid the loss of an older race](L32-a-rival-hides-a-loss.md) | fixed | A folio in each receipt |
 | [L33. A record of a finish was rated without its draws and teams](L33-a-ruled-finish-loses-its-draws.md) | fixed | One more reading of that record's log |
+| [L34. One race settled a rating](../ratings.md) | fixed | The board ends up to 4 pairs in a hundred less true, and a settled score is 4.5 lower |
+| [L35. A race's page said false things, and its check failed](L35-the-race-page.md) | fixed | A page reads its race's papers, and each name has a row |
+| [L36. Five faults of a league in service](L36-faults-in-service.md) | fixed, but that the league does not assign relays | One more connection to the database |
+| [L37. A proof that came after the finish cost the cheater nothing](L37-a-late-proof.md) | fixed | One more route |
 
 ## No result, or a player is kept out
 

@@ -18,7 +18,7 @@ pub use blocking::{BlockingClient, Called};
 pub use client::{Client, Error, http_client, time_to_send};
 pub use messages::{
     About, Call, Entrant, Entry, Folio, Link, LinkKind, Lost, MOST_RECEIPTS, Problem, RaceState,
-    Receipt, Wait, paper_id, proof_id,
+    Reached, Receipt, Wait, paper_id, proof_id,
 };
 pub use pause::Pause;
 pub use public::{KeptPaper, Leaderboard, PaperKind, Placing, PlayerPage, RacePage, Standing};

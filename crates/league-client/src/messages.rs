@@ -127,6 +127,15 @@ pub struct Folio {
     pub number: i64,
 }
 
+/// How far a league's database has come in the books that were asked about.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Reached {
+    /// The last folio of each that it has.
+    pub folios: Vec<Folio>,
+    /// If they were many, one folio from after all of those. While the database has that, they need not be asked about.
+    pub cover: Option<Folio>,
+}
+
 impl Sealed for Receipt {
     const KIND: &str = "skidline league receipt";
 }

@@ -5,13 +5,21 @@ use std::time::Duration;
 
 use skidline_sync::SecretKey;
 
-use crate::{Client, Error, Folio, MOST_RECEIPTS, Receipt, Signed};
+use crate::{Client, Error, Folio, MOST_RECEIPTS, Reached, Receipt, Signed};
 
 /// How often a player who is online should [`check`](Receipts::check).
 pub const CHECK_EVERY: Duration = Duration::from_secs(30);
 
 /// One player's receipts, each under a name of the caller's for its paper.
-pub struct Receipts<K>(BTreeMap<K, (Signed, String, Option<Folio>)>);
+pub struct Receipts<K>(BTreeMap<K, Kept>);
+
+struct Kept {
+    signed: Signed,
+    race: String,
+    folio: Option<Folio>,
+    /// What is asked about in its place, so that checks don't grow with the books of years.
+    cover: Option<Folio>,
+}
 
 /// A paper to hand in again.
 pub struct Doubted<K> {
@@ -30,7 +38,7 @@ impl<K: Ord + Clone> Receipts<K> {
     /// Keeps a receipt whose signature has been checked.
     pub fn keep(&mut self, paper: K, receipt: Signed) {
         if let Ok(Receipt { race, folio, .. }) = serde_json::from_str(&receipt.text) {
-            self.0.insert(paper, (receipt, race, folio));
+            self.0.insert(paper, Kept { signed: receipt, race, folio, cover: None });
         }
     }
 
@@ -42,23 +50,45 @@ impl<K: Ord + Clone> Receipts<K> {
         client: &Client,
         key: &SecretKey,
     ) -> Result<Vec<Doubted<K>>, Error> {
-        let books = BTreeSet::from_iter(self.0.values().filter_map(|it| Some(it.2?.book)));
-        let mut reached = BTreeMap::new();
-        for books in Vec::from_iter(books).chunks(MOST_RECEIPTS) {
-            reached.extend(client.folios(books).await?.into_iter().map(|it| (it.book, it.number)));
+        let mut in_doubt = self.ask_about(Vec::from_iter(self.0.keys().cloned()), client).await?;
+        // A cover that is gone says nothing of the folios that it stood for.
+        let mut was_covered = false;
+        self.0
+            .iter_mut()
+            .filter(|it| in_doubt.binary_search(it.0).is_ok())
+            .for_each(|it| was_covered |= it.1.cover.take().is_some());
+        if was_covered {
+            in_doubt = self.ask_about(in_doubt, client).await?;
         }
-        let holds = |it: Folio| reached.get(&it.book).is_some_and(|&last| last >= it.number);
-        let in_doubt = Vec::from_iter(self.0.iter().filter(|it| !it.1.2.is_some_and(holds)));
         let mut doubted = Vec::new();
         for some in in_doubt.chunks(MOST_RECEIPTS) {
-            let lost =
-                client.lost(key, &Vec::from_iter(some.iter().map(|it| it.1.0.clone()))).await?;
-            doubted.extend(some.iter().map(|&(paper, (_, race, _))| Doubted {
-                paper: paper.clone(),
-                is_lost: lost.contains(race),
-            }));
+            let receipts = Vec::from_iter(some.iter().map(|it| self.0[it].signed.clone()));
+            let lost = client.lost(key, &receipts).await?;
+            let is_lost = |paper| lost.contains(&self.0[paper].race);
+            doubted
+                .extend(some.iter().map(|it| Doubted { paper: it.clone(), is_lost: is_lost(it) }));
         }
         doubted.iter().for_each(|it| _ = self.0.remove(&it.paper));
         Ok(doubted)
+    }
+
+    /// Those of `papers` whose cover, or else whose folio, the league's database has not reached.
+    async fn ask_about(&mut self, mut papers: Vec<K>, client: &Client) -> Result<Vec<K>, Error> {
+        let asked = |it: &Kept| it.cover.or(it.folio);
+        let books =
+            BTreeSet::from_iter(papers.iter().filter_map(|it| Some(asked(&self.0[it])?.book)));
+        let mut reached = BTreeMap::new();
+        for books in Vec::from_iter(books).chunks(MOST_RECEIPTS) {
+            let Reached { folios, cover } = client.folios(books).await?;
+            reached.extend(folios.into_iter().map(|it| (it.book, (it.number, cover))));
+        }
+        papers.retain(|paper| {
+            let Some(kept) = self.0.get_mut(paper) else { return false };
+            let holds = |it: Folio| reached.get(&it.book).filter(|last| last.0 >= it.number);
+            let Some(&(_, cover)) = asked(kept).and_then(holds) else { return true };
+            kept.cover = cover.or(kept.cover);
+            false
+        });
+        Ok(papers)
     }
 }

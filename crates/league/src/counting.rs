@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
-use skidline_league_client::{Folio, RaceState, Receipt};
+use skidline_league_client::{RaceState, Reached, Receipt};
 use skidline_sync::{Abandonment, Bytes, LateProof, PublicKey, RaceResult, Roster};
 use tokio::sync::{Mutex as Turns, Semaphore};
 
@@ -31,7 +31,7 @@ type Desk = Turns<Option<Race>>;
 pub struct Counter {
     lookups: Batcher<String, Option<Race>>,
     filings: Batcher<Filing, Filed>,
-    books: Batcher<Vec<Bytes<8>>, Vec<Folio>>,
+    books: Batcher<Vec<Bytes<8>>, Reached>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
     verifiers: Arc<Semaphore>,
     hearing_ms: i64,
@@ -48,10 +48,12 @@ impl Counter {
         let file = move |database, filings| {
             ledger::file(database, filings, hearing_ms, book.clone(), its.clone())
         };
+        let covers = book::Book::default();
+        let look_at_books = move |database, lists| book::look_up(database, lists, covers.clone());
         Counter {
             lookups: Batcher::new(lookups, database, metrics, look_up),
             filings: Batcher::new(filings, database, metrics, file),
-            books: Batcher::new(books, database, metrics, book::look_up),
+            books: Batcher::new(books, database, metrics, look_at_books),
             desks: Mutex::default(),
             verifiers: Arc::new(Semaphore::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
@@ -123,7 +125,7 @@ impl Counter {
     }
 
     /// The last folio of each of these books that the database has.
-    pub async fn folios(&self, books: Vec<Bytes<8>>) -> Result<Vec<Folio>, Refusal> {
+    pub async fn folios(&self, books: Vec<Bytes<8>>) -> Result<Reached, Refusal> {
         self.books.ask(books).await
     }
 

@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
-use skidline_league_client::Folio;
+use skidline_league_client::{Folio, Reached};
 use skidline_sync::Bytes;
 
 use crate::database::{Database, Transaction, list};
+
+/// A player who asks about more books than this is given a cover for them, which costs its batch a commit.
+const FEW: usize = 4;
 
 /// With its last folio, while that is known to have been committed.
 #[derive(Clone, Default)]
@@ -38,12 +41,28 @@ impl Book {
     }
 }
 
-/// For each list of books, the last folios of those that there are.
-pub async fn look_up(database: Database, lists: Vec<Vec<Bytes<8>>>) -> Result<Vec<Vec<Folio>>> {
-    let books = list(BTreeSet::from_iter(lists.iter().flatten()));
+/// Answers each list of books. `own` is a book for covers alone, since a book has one writer.
+pub async fn look_up(
+    database: Database,
+    lists: Vec<Vec<Bytes<8>>>,
+    own: Book,
+) -> Result<Vec<Reached>> {
+    let books = [list(BTreeSet::from_iter(lists.iter().flatten()))];
     let sql = "SELECT * FROM books WHERE book IN LIST($1)";
-    let folios: Vec<Folio> = database.connect().await?.select(sql, [books]).await?;
+    let (folios, cover): (Vec<Folio>, _) = if lists.iter().all(|it| it.len() <= FEW) {
+        (database.connect().await?.select(sql, books).await?, None)
+    } else {
+        let mut transaction = database.begin().await?;
+        let folios = transaction.select(sql, books).await?;
+        let cover = own.turn(&mut transaction).await?;
+        transaction.commit().await?;
+        own.has_committed(cover);
+        (folios, Some(cover))
+    };
     let folios = BTreeMap::from_iter(folios.into_iter().map(|it| (it.book, it)));
-    let of = |books: &Vec<_>| books.iter().filter_map(|it| folios.get(it).copied()).collect();
-    Ok(lists.iter().map(of).collect())
+    let answer = |books: &Vec<_>| Reached {
+        folios: books.iter().filter_map(|it| folios.get(it).copied()).collect(),
+        cover: cover.filter(|_| books.len() > FEW),
+    };
+    Ok(lists.iter().map(answer).collect())
 }

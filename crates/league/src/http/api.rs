@@ -9,8 +9,8 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router, routing};
 use serde::Deserialize;
 use skidline_league_client::{
-    About, Call, Entry, Folio, KeptPaper, Leaderboard, Link, Lost, MOST_RECEIPTS, PlayerPage,
-    Problem, RacePage, Receipt, Signed, Wait, proof_id, unix_ms,
+    About, Call, Entry, KeptPaper, Leaderboard, Link, Lost, MOST_RECEIPTS, PlayerPage, Problem,
+    RacePage, Reached, Receipt, Signed, Wait, proof_id, unix_ms,
 };
 use skidline_sync::PROTOCOL_VERSION;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
@@ -158,7 +158,7 @@ async fn hand_in_proof(
 
 /// The last folio of each of up to 64 books, with commas between them. The paper of a receipt with a later folio may be lost.
 #[utoipa::path(get, path = "/v1/books/{books}", params(("books" = String, Path)),
-    responses((status = 200, body = Vec<Folio>), (status = "4XX", body = Problem)))]
+    responses((status = 200, body = Reached), (status = "4XX", body = Problem)))]
 async fn folios(State(league): Shared, Path(books): Path<String>) -> Result<Response, Refusal> {
     let books = books.split(',').map(str::parse).collect::<Result<Vec<_>, _>>();
     let books = books.map_err(Refusal::malformed)?;

@@ -553,3 +553,19 @@ async fn the_last_few_cannot_join_the_winners_team() {
         assert_eq!(field.moves(&race).await, moves);
     }
 }
+
+/// Seat 0 has won and left. After that the logs part: in one seat 1 leaves as the runner-up, and in the other seat 2.
+#[tokio::test]
+async fn of_two_results_only_the_places_count_that_were_fixed_before_their_logs_part() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    for ranking in ["0123", "0213"] {
+        let mut notary = all_leave_but(&race, 3);
+        order("123").into_iter().for_each(|it| notary.admit(it, fresh_life()));
+        notary.rule(removal(order(ranking)[1], Some(seats(&ranking[..2]))));
+        notary.signers = seats(&ranking[2..]);
+        field.result(&race, &notary.finish(order(ranking))).await.unwrap();
+    }
+    assert_eq!(field.page(&race).await.state, RaceState::Conflict);
+    assert_eq!((&*field.places(&race).await, &*field.moves(&race).await), ("1222", "+---"));
+}

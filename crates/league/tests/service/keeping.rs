@@ -337,3 +337,27 @@ async fn while_nothing_is_lost_a_check_is_one_request_that_looks_at_no_paper() {
     );
     assert!(!metrics.contains("/v1/receipts"), "{metrics}");
 }
+
+/// Each race is filed in a book of its own, as if by a copy that was started for it.
+#[tokio::test]
+async fn many_books_are_asked_about_once_and_a_loss_among_them_is_still_found() {
+    let (field, mut receipts) = (Field::open("--seats 2").await, Receipts::default());
+    let mut races = Vec::new();
+    for at in 0..7 {
+        if at == 6 {
+            back_up(&field).await;
+        }
+        races.push(Kept::finished(field.race().await));
+        races[at].hand_in(&field).await;
+        receipts.keep(at, races[at].receipt(&field));
+        field.sql("UPDATE books SET number = number + 1").await;
+    }
+    let (copy, key) = (&field.copies[1], &races[0].race.keys[0]);
+    assert!(receipts.check(copy, key).await.unwrap().is_empty());
+    // Only the cover has the number 1.
+    field.sql("DELETE FROM books WHERE number > 1").await;
+    assert!(receipts.check(copy, key).await.unwrap().is_empty());
+    restore(&field).await;
+    let doubted = receipts.check(copy, key).await.unwrap();
+    assert_eq!(Vec::from_iter(doubted.iter().map(|it| (it.paper, it.is_lost))), [(6, true)]);
+}

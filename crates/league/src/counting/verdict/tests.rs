@@ -1,4 +1,4 @@
-use skidline_protocol::wire::{Ballot, Certificate, Decision, Finisher, Ruling, Vote};
+use skidline_protocol::wire::{Decision, Finisher, Lineup, Ruling};
 use skidline_sync::{Change, Why};
 
 use super::*;
@@ -40,18 +40,17 @@ fn gone(race: &[Did], version: u32) -> (Vec<Seat>, Finishers) {
         let ahead = seats.iter().map(|it| (ahead(it) & leavers).len()).collect();
         return (removed, Finishers { seats: leavers, ahead, beaten_by: Vec::new() });
     }
-    let entry = |&seat: &Seat| {
+    let mut lineup = Lineup::new(seats);
+    for &seat in &removed {
         let frame = Frame(seat.index() as i32);
         let decisions = vec![Decision { seat, change: Change::Remove, frame, why: Why::Left }];
         let open = seats.without(seat).filter(|it| crossed(it) == crossed(seat));
         let finishers =
             leavers.contains(seat).then_some(Finisher { seat, ahead: ahead(seat), open });
-        let ruling = Ruling::Record { frame, decisions, finishers: Vec::from_iter(finishers) };
-        let body = Vote { height: 0, round: 0, ballot: Ballot::Precommit(ruling) };
-        Certificate { body, signatures: Vec::new() }
-    };
-    let finishers = Evidence::of_log(&Vec::from_iter(removed.iter().map(entry)), seats).finishers;
-    (removed, finishers)
+        lineup.apply(&Ruling::Record { frame, decisions, finishers: Vec::from_iter(finishers) });
+    }
+    let beaten_by = seats.iter().map(|it| lineup.beaten_by(it)).collect();
+    (removed, Finishers { seats: lineup.finishers(), beaten_by, ahead: Vec::new() })
 }
 
 /// Whether the papers put `one` ahead of `other`, by what happened and not by tiers.
@@ -66,7 +65,7 @@ fn is_shown(
     let has_left = |it: Did| matches!(it, Leave { .. });
     // Version 4 said of a finisher who had crossed no later. Now the log has each finisher's own place.
     let is_fixed = |from: Did, to: Did| {
-        let between = from.crossed() + u8::from(version > 4)..to.crossed();
+        let between = from.crossed().saturating_add((version > 4).into())..to.crossed();
         race.iter().any(|&it| has_left(it) && between.contains(&it.crossed()))
             || version > 4 && from.crossed() < to.crossed() && (has_left(from) || has_left(to))
     };
@@ -144,17 +143,17 @@ fn fixture(path: &str) -> String {
 #[test]
 fn papers_of_version_4_are_read_by_its_own_rules() {
     let roster = |race| serde_json::from_str(&fixture(&format!("{race}/roster.json"))).unwrap();
-    let record = Abandonment::from_json(&fixture("abandoned/data/abandonment.json")).unwrap();
+    let abandoned = "../saved-by-96d1da74/abandoned";
+    let record =
+        Abandonment::from_json(&fixture(&format!("{abandoned}/data/abandonment.json"))).unwrap();
     for by in 0..2 {
-        let paper = of_record(&record, by, &roster("abandoned")).unwrap();
+        let paper = of_record(&record, by, &roster(abandoned)).unwrap();
         let it = paper.gist.record().unwrap();
         assert_eq!((it.interval, it.shows_inputs()), (120, by == it.seat.index()));
     }
     for race in ["clean", "left", "struck-and-void"] {
         let file = fixture(&format!("{race}/data/result.json"));
         let (result, roster) = (RaceResult::from_json(&file).unwrap(), roster(race));
-        let removed = Seats::from_iter(result.verify(&roster).unwrap().removed);
-        assert_eq!(Evidence::of(&file, &roster).unwrap().members, roster.seats() - removed);
         let Gist::Result(_, fates) = of_result(&result, &roster).unwrap().gist else { panic!() };
         assert!(fates.iter().all(|it| it.place.is_some()), "{race}: {fates:?}");
     }
