@@ -7,7 +7,9 @@ use skidline_kart::Skidline;
 use skidline_lab::figures::Figure;
 use skidline_lab::game::Playable;
 use skidline_lab::trace::{self, Entry};
-use skidline_sync::{Abandonment, Frame, Outcome, RaceResult, Replay, Replayed, Seat, Seats, Why};
+use skidline_sync::{
+    Abandonment, Frame, LateProof, Outcome, RaceResult, Replay, Replayed, Seat, Seats, Why,
+};
 
 use crate::race::Race;
 
@@ -35,6 +37,8 @@ pub enum Demand {
     Void,
     /// The same, if this liar has sent out its second input.
     VoidIfForked(usize),
+    /// The race is void, or an honest seat has saved a proof against this liar.
+    Convicts(usize),
     /// No honest seat takes back a settled frame, or settles it otherwise than another.
     SettledIsFinal,
     /// The same, or else the race is void.
@@ -47,6 +51,8 @@ pub enum Demand {
     RecordsFrom(i32, i32),
     /// No result has standings of a later frame.
     NoStandingsAfter(i32),
+    /// This seat settles no later frame.
+    SettlesAtMost(usize, i32),
     /// This seat's game is told who holds up the race.
     ToldWho(usize),
     /// This seat loads no snapshot.
@@ -122,6 +128,12 @@ impl Demand {
                 let has_forked = race.entries(seat(it)).any(|it| matches!(it, Entry::Lie { .. }));
                 (has_forked && !is_void).then(|| "not void".into())
             }
+            Demand::Convicts(it) => {
+                let mut files = honest.iter().flat_map(|seat| &race.finished.record.proofs[seat]);
+                let cheaters = |file| LateProof::from_json(file).unwrap().verify(&race.plan.roster);
+                let is_proved = files.any(|file| cheaters(file) == Ok(seat(it).into()));
+                (!is_void && !is_proved).then(|| "nobody has a proof".into())
+            }
             Demand::SettledIsFinal => settled_otherwise(race),
             Demand::FinalOrVoid => settled_otherwise(race).filter(|_| !is_void),
             Demand::SignersAgree => results.iter().find_map(|(statement, signers)| {
@@ -158,6 +170,10 @@ impl Demand {
                 let at = it.standings.as_ref()?.frame;
                 (at.0 > last).then(|| format!("a result has standings at {at}"))
             }),
+            Demand::SettlesAtMost(it, last) => {
+                let (frame, _) = settled(race, seat(it)).find(|it| it.0.0 > last)?;
+                Some(format!("it settled frame {frame}"))
+            }
             Demand::NeverLoads(it) => {
                 let load = race.entries(seat(it)).find(|it| matches!(it, Entry::Load { .. }));
                 load.map(|load| format!("{load:?}"))
