@@ -404,7 +404,7 @@ async def late_proof(rig):
     await player.start().gets_receipt(folder)
     ratings = [(await copy.standing(it))["rating"] for it in race.keys]
     await as_documented(rig, "Back up SQLite", {})
-    (folder / f"proof-{cheater}.json").write_text(compact(race.start().late_proof(cheater)))
+    (folder / "proof.json").write_text(compact(race.start().late_proof(cheater)))
     await player.start().says("has your proof")
     for is_restored in (False, True):
         if is_restored:

@@ -2,7 +2,6 @@
 //!
 //! A paper is handed in as the bytes that are on the disk, so it makes no difference which version wrote it.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -29,13 +28,9 @@ impl Paper {
         if is_absent { data.abandonment_path() } else { data.result_path() }
     }
 
-    /// That, and then each proof that is there.
-    pub fn paths_in(data: &DataFolder) -> Vec<PathBuf> {
-        let first = Paper::path_in(data);
-        let files = first.parent().and_then(|it| fs::read_dir(it).ok()).into_iter().flatten();
-        let files = files.flatten().map(|it| it.path());
-        let proofs = BTreeSet::from_iter(files.filter(|it| kind(it) == Some(PaperKind::Proof)));
-        [first].into_iter().chain(proofs).collect()
+    /// That, and where a proof of cheating would be.
+    pub fn paths_in(data: &DataFolder) -> [PathBuf; 2] {
+        [Paper::path_in(data), data.proof_path()]
     }
 
     /// The one at [`path_in`](Paper::path_in).
@@ -74,9 +69,7 @@ impl Paper {
 }
 
 fn kind(path: &Path) -> Option<PaperKind> {
-    let name = path.file_name()?.to_str()?.strip_suffix(".json")?;
-    let is_its =
-        |kind: &PaperKind| name.split('-').next() == Some(kind.word()) && !name.contains('.');
+    let is_its = |kind: &PaperKind| path.file_stem().is_some_and(|it| it == kind.word());
     [PaperKind::Result, PaperKind::Abandonment, PaperKind::Proof].into_iter().find(is_its)
 }
 

@@ -140,7 +140,7 @@ async fn hand_in_abandonment(
     Ok(Json(Signed::seal(&league.key, &receipt)))
 }
 
-/// Hands in `proof-SEAT.json`, at any time. Each key that it proves to have cheated is fined and barred, and no place changes.
+/// Hands in `proof.json`, at any time. Each key that it proves to have cheated is fined and barred, and no place changes.
 #[utoipa::path(post, path = "/v1/races/{race}/proof", security(("player" = [])), params(("race" = String, Path)),
     request_body = Object, responses(
     (status = 200, description = "It is saved, or names no new cheater. Its text is a `Receipt`", body = Signed),

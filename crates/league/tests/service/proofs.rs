@@ -139,11 +139,11 @@ async fn the_client_hands_in_a_proof_beside_a_result_and_finds_out_if_that_alone
     let (key, proof) = (&race.keys[1], proof_of(&race, "0").to_json());
     fs::write(folder.path().join("result.json"), race.start().finish(order("0123")).to_json())
         .unwrap();
-    fs::write(folder.path().join("proof-0.json"), &proof).unwrap();
+    fs::write(folder.path().join("proof.json"), &proof).unwrap();
     for _ in 0..2 {
         copy.hand_in_saved(key, race.id(), &DataFolder::new(folder.path())).await.unwrap().unwrap();
     }
-    assert!(folder.path().join("proof-0.receipt.json").exists());
+    assert!(folder.path().join("proof.receipt.json").exists());
     assert!(field.standings(&race).await[0].fine > 0.0);
 
     // Another file of the same proof is not kept, and the first stands for it.
