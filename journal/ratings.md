@@ -14,7 +14,7 @@ Four things are added to that, each for a season that went wrong without it.
 
 | | without it |
 |---|---|
-| A rival is taken to be 2% nearer the middle | Among like ratings nothing holds the ladder's scale, and luck stretches it for ever: 20% above after 600 races. With it, 0.4% or less. |
+| A rival is taken to be 2% nearer the middle | Among like ratings nothing holds the ladder's scale, and luck stretches it for ever: 20% above after 600 races. With 1.5 or 3%, 0.7% or less. |
 | A race among equally doubtful players moves a rating by a quarter of what it says, and a variance by 8% | A new league that matches closely spreads its ratings as wide as the prior, whatever the skills are: 14 to 20% above if those have a spread of 3 or 4. |
 | That rises to all of it as the rivals are surer than the player | Newcomers took a hundred races to settle, and the board ranked them by age: 78% of pairs in order, where the old rule had 93. With it, 92. |
 | A settled uncertainty is 3, and not 1.5 | 5 to 8% above in a league of very narrow or very wide skills. |

@@ -151,11 +151,13 @@ fn papers_of_version_4_are_read_by_its_own_rules() {
         let it = paper.gist.record().unwrap();
         assert_eq!((it.interval, it.shows_inputs()), (120, by == it.seat.index()));
     }
-    for race in ["clean", "left", "struck-and-void"] {
+    // That void has no standings.
+    for (race, is_rated) in [("clean", true), ("left", true), ("struck-and-void", false)] {
         let file = fixture(&format!("{race}/data/result.json"));
         let (result, roster) = (RaceResult::from_json(&file).unwrap(), roster(race));
         let Gist::Result(_, fates) = of_result(&result, &roster).unwrap().gist else { panic!() };
-        assert!(fates.iter().all(|it| it.place.is_some()), "{race}: {fates:?}");
+        assert!(fates.iter().all(|it| it.place.is_some() == is_rated), "{race}: {fates:?}");
+        assert_eq!(fates.iter().any(|it| it.note == Note::Cheated), !is_rated);
     }
 }
 
