@@ -66,7 +66,7 @@ class Copy:
 
     def __init__(self, rig, data, *flags, env=None):
         self.rig, self.data, self.flags, self.env = rig, Path(data), [str(it) for it in flags], env or {}
-        self.port, self.process = free_port(), None
+        self.port, self.process, self.prefix = free_port(), None, []
         self.url, self.log = f"http://127.0.0.1:{self.port}", rig.work / f"copy-{self.port}.log"
         rig.cleanups.append(self.kill)
 
@@ -74,7 +74,7 @@ class Copy:
         command = [self.rig.binary, "league", "--listen", f"127.0.0.1:{self.port}", "--data", self.data, *self.flags]
         with open(self.log, "ab") as log:
             env = os.environ | {"TOKIO_WORKER_THREADS": "3"} | self.env
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=env)
+            self.process = subprocess.Popen(self.prefix + command, stdout=log, stderr=log, env=env)
 
     async def start(self):
         self.spawn()
@@ -142,7 +142,8 @@ class Copy:
 
     async def hand_in(self, race, paper, by=None, **more):
         """The receipt, or else the status and the refusal."""
-        path = f"/v1/races/{race.id}/{'result' if 'statement' in paper else 'abandonment'}"
+        kind = "result" if "statement" in paper else "proof" if "forks" in paper else "abandonment"
+        path = f"/v1/races/{race.id}/{kind}"
         status, answer = await self.signed(by or race.keys[0], "POST", path, paper, **more)
         return self.opened("receipt", answer) if status == 200 else {"status": status, "answer": answer}
 
@@ -228,6 +229,9 @@ class Notary:
             return {"run": {"seat": seat, "body": run, "signature": self.sign("run", seat, run)}, "same": None}
 
         return {"inputs": [claim(1), claim(2)]}
+
+    def late_proof(self, seat):
+        return {"protocol": PROTOCOL, "log": list(self.entries), "forks": [self.proof(seat)]}
 
     def certificate(self, frame, ranking):
         body = dict(frame=frame, state=ZERO, inputs="00" * 16, outline=dict(bytes=0, state_bytes=0, top=ZERO))

@@ -9,8 +9,8 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router, routing};
 use serde::Deserialize;
 use skidline_league_client::{
-    About, Call, Entry, Leaderboard, Link, Lost, MOST_RECEIPTS, PlayerPage, Problem, RacePage,
-    Receipt, Signed, Wait, unix_ms,
+    About, Call, Entry, KeptPaper, Leaderboard, Link, Lost, MOST_RECEIPTS, PlayerPage, Problem,
+    RacePage, Reached, Receipt, Signed, Wait, proof_id, unix_ms,
 };
 use skidline_sync::PROTOCOL_VERSION;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
@@ -46,12 +46,17 @@ pub fn router() -> Router<Arc<League>> {
         .routes(routes!(enter, leave))
         .routes(routes!(hand_in_result, result))
         .routes(routes!(hand_in_abandonment))
+        .routes(routes!(hand_in_proof))
+        .routes(routes!(folios))
         .routes(routes!(check_receipts))
         .routes(routes!(recall))
         .routes(routes!(offer_link))
         .routes(routes!(leaderboard))
         .routes(routes!(player))
         .routes(routes!(race))
+        .routes(routes!(roster))
+        .routes(routes!(papers))
+        .routes(routes!(paper))
         .routes(routes!(health))
         .routes(routes!(metrics))
         .split_for_parts();
@@ -119,7 +124,7 @@ async fn hand_in_result(
     Ok(Json(Signed::seal(&league.key, &receipt)))
 }
 
-/// Hands in `abandonment.json`. The inputs in it count only if its own seat hands it in.
+/// Hands in `abandonment.json`.
 #[utoipa::path(post, path = "/v1/races/{race}/abandonment", security(("player" = [])), params(("race" = String, Path)),
     request_body = Object, responses(
     (status = 200, description = "It is saved, or of no use. Its text is a `Receipt`", body = Signed),
@@ -133,6 +138,35 @@ async fn hand_in_abandonment(
     let receipt =
         league.counter.take_record(&race_id(race)?, &request.key, request.read()?).await?;
     Ok(Json(Signed::seal(&league.key, &receipt)))
+}
+
+/// Hands in `proof.json`, at any time. Each key that it proves to have cheated is fined and barred, and no place changes.
+#[utoipa::path(post, path = "/v1/races/{race}/proof", security(("player" = [])), params(("race" = String, Path)),
+    request_body = Object, responses(
+    (status = 200, description = "It is saved, or names no new cheater. Its text is a `Receipt`", body = Signed),
+    (status = "4XX", body = Problem),
+))]
+async fn hand_in_proof(
+    State(league): Shared,
+    Path(race): Path<String>,
+    request: ByPlayer<LONG>,
+) -> Result<Json<Signed>, Refusal> {
+    let proof = (request.read()?, proof_id(&request.body));
+    let receipt = league.counter.take_proof(&race_id(race)?, &request.key, proof).await?;
+    Ok(Json(Signed::seal(&league.key, &receipt)))
+}
+
+/// The last folio of each of up to 64 books, with commas between them. The paper of a receipt with a later folio may be lost.
+#[utoipa::path(get, path = "/v1/books/{books}", params(("books" = String, Path)),
+    responses((status = 200, body = Reached), (status = "4XX", body = Problem)))]
+async fn folios(State(league): Shared, Path(books): Path<String>) -> Result<Response, Refusal> {
+    let books = books.split(',').map(str::parse).collect::<Result<Vec<_>, _>>();
+    let books = books.map_err(Refusal::malformed)?;
+    if books.len() > MOST_RECEIPTS {
+        return Err(Refusal::malformed(format!("over {MOST_RECEIPTS} books")));
+    }
+    let folios = league.counter.folios(books).await?;
+    Ok(([(header::CACHE_CONTROL, "no-store")], Json(folios)).into_response())
 }
 
 /// Says which of up to 64 receipts are for a paper that the league has lost, as after a restore. Hand those in again.
@@ -243,12 +277,40 @@ async fn result(State(league): Shared, Path(race): Path<String>) -> Result<Respo
     Ok((JSON, file.ok_or(Refusal::Unknown("result"))?).into_response())
 }
 
+/// The race's `roster.json`, for `skidline verify`.
+#[utoipa::path(get, path = "/v1/races/{race}/roster", params(("race" = String, Path)),
+    responses((status = 200, body = Object), (status = "4XX", body = Problem)))]
+async fn roster(State(league): Shared, Path(race): Path<String>) -> Result<Response, Refusal> {
+    let file = league.fetch(board::roster(&league.database, &race_id(race)?)).await?;
+    Ok((JSON, file.ok_or(Refusal::Unknown("race"))?).into_response())
+}
+
+/// Every result, record and proof that the league keeps of a race.
+#[utoipa::path(get, path = "/v1/races/{race}/papers", params(("race" = String, Path)),
+    responses((status = 200, body = Vec<KeptPaper>), (status = "4XX", body = Problem)))]
+pub async fn papers(
+    State(league): Shared,
+    Path(race): Path<String>,
+) -> Result<Json<Vec<KeptPaper>>, Refusal> {
+    league.fetch(board::papers(&league.database, &race_id(race)?)).await.map(Json)
+}
+
+/// The file of one of those.
+#[utoipa::path(get, path = "/v1/races/{race}/papers/{name}", params(("race" = String, Path), ("name" = String, Path)),
+    responses((status = 200, body = Object), (status = "4XX", body = Problem)))]
+async fn paper(
+    State(league): Shared,
+    Path((race, name)): Path<(String, String)>,
+) -> Result<Response, Refusal> {
+    let name = name.replace(char::is_control, "?");
+    let file = league.fetch(board::paper(&league.database, &race_id(race)?, &name)).await?;
+    Ok((JSON, file.ok_or(Refusal::Unknown("paper"))?).into_response())
+}
+
 /// Whether this copy can read the league's database, and write to it.
 #[utoipa::path(get, path = "/health", responses((status = 200, body = String), (status = 503, body = Problem)))]
 async fn health(State(league): Shared) -> Result<&'static str, Refusal> {
-    let read = league.fetch(async {
-        league.database.connect_for_request().await?.run("SELECT id FROM league", []).await
-    });
+    let read = league.fetch(league.database.try_a_read());
     tokio::try_join!(read, league.gate.try_a_write())?;
     Ok("ok\n")
 }
