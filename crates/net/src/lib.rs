@@ -10,6 +10,7 @@ mod file_error;
 mod join;
 mod keeper;
 mod keys;
+mod line_record;
 mod lives;
 mod passing_on;
 mod peer;

@@ -60,3 +60,34 @@ fn a_seat_with_no_way_out_does_not_believe_a_lenient_juror() {
             { at_s = 4.7, kind = 'clock', seats = [4], ms = 410 }]";
     assert!(race(scenario, 2120054204858910694).figure(Figure::UndoneFrames) <= 2.0);
 }
+
+/// Half of a round trip with a queue of 950 ms on the way out would put it 28 frames ahead.
+#[test]
+fn a_seat_that_is_out_behind_a_full_uplink_keeps_the_others_time() {
+    let race = Race::run(&plans("holes/back-with-an-early-clock", 1).next().unwrap());
+    let back = race.rulings(1, 2)[1].1.frame;
+    let signs = |index| {
+        race.find(index, |it| {
+            matches!(*it, Entry::Input { frame, .. } if frame >= back + 20).then_some(())
+        })[0]
+            .0
+    };
+    let early_ms = signs(1).saturating_sub(signs(2)) / 1000;
+    assert!(early_ms < 250, "it signed {early_ms} ms sooner, which no extra delay explains");
+}
+
+#[test]
+fn a_line_that_was_spiky_in_earlier_races_stalls_the_others_less() {
+    let stall = |is_known: bool| {
+        let text = format!(
+            "seconds = 10
+            game.display_hz = 60
+            network = {{ delay_ms = [[20]], jitter_ms = 10 }}
+            seat = [{{ seat = 4, loss = 0.01, spiky_line = {is_known} }}]
+            fault = [{{ at_s = 5, kind = 'cut', seats = [4], for_s = 0.25 }}]"
+        );
+        race(&text, 1).figure(Figure::BystanderStallPercent)
+    };
+    let [unknown, known] = [false, true].map(stall);
+    assert!(known < unknown, "{known} and {unknown}");
+}

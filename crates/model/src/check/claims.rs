@@ -36,7 +36,7 @@ pub enum Claim {
     CertificatesStand,
     /// Once the liar is silent and all else is delivered, the race goes on for everyone.
     NoDeadlock,
-    /// No minority can make a seat on a good line take an extra delay, or put it on probation.
+    /// No minority can make a seat on a good line take an extra delay, beyond a loner's for its true distance, or put it on probation.
     NoDelayImposed,
     /// Nor can it make the honest jurors' deadlines so short that an input of that seat's is dropped.
     TimelyInputsCount,

@@ -97,14 +97,11 @@ fn gluttons_on_a_thin_uplink_are_fed_and_cost_its_racer_little() {
     assert!(stall < alone + 2.0 && feed > 10.0, "{alone}% alone, and {stall}% with {feed} kbit/s");
 }
 
-mod known_issues {
-    /// A frame waits for words that go in mid-beat, behind the feed. The racers stall until their cushions have grown by that.
-    #[test]
-    #[should_panic(expected = "known issue R10")]
-    fn gluttons_get_only_the_idle_time_of_a_thin_uplink() {
-        for [alone, stall, _] in [7, 1, 2, 3].into_iter().map(super::on_a_thin_uplink) {
-            assert!(stall <= alone, "known issue R10: {alone}% alone, and {stall}% beside them");
-        }
+/// A frame waits for words that go in mid-beat, behind the feed. The racers' cushions must cover that.
+#[test]
+fn gluttons_get_only_the_idle_time_of_a_thin_uplink() {
+    for [alone, stall, _] in [7, 1, 2, 3].map(on_a_thin_uplink) {
+        assert!(stall <= alone, "{alone}% alone, and {stall}% beside them");
     }
 }
 

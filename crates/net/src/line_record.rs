@@ -1,0 +1,110 @@
+//! Whether this machine's line had spikes in its last races. Nothing waits for it, and a record that is lost,
+//! torn or old costs at most a few stalls, or 3 frames of lag for a few races.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use crate::DataFolder;
+use crate::chore::Chore;
+use crate::data_folder::read_plain_file;
+
+/// The file has one of these for each race, oldest first.
+const SPIKY: u8 = b'x';
+const CALM: u8 = b'.';
+/// The races that are kept, and how many of them make a line spiky. One download in the house does not.
+const KEPT: usize = 5;
+const ENOUGH: usize = 2;
+
+pub(crate) struct LineRecord {
+    /// Until this race is noted.
+    path: Option<PathBuf>,
+    reading: Option<Chore<bool>>,
+}
+
+impl LineRecord {
+    pub fn new(folder: &DataFolder) -> LineRecord {
+        let path = folder.path().join("spikes.txt");
+        let file = path.clone();
+        LineRecord { path: Some(path), reading: Some(Chore::begin(move || Ok(is_spiky(&file)))) }
+    }
+
+    /// Whether the disk has just said that the line is spiky.
+    pub fn poll_spiky(&mut self) -> bool {
+        let Some(answer) = self.reading.as_ref().and_then(|it| it.wait(Duration::ZERO)) else {
+            return false;
+        };
+        self.reading = None;
+        answer.unwrap_or(false)
+    }
+
+    /// Notes this race, once, if it could tell.
+    pub fn handle_ending(&mut self, had_spike: Option<bool>) {
+        if let Some((path, had_spike)) = self.path.take().zip(had_spike) {
+            Chore::begin(move || note(&path, had_spike));
+        }
+    }
+}
+
+fn races(path: &Path) -> Vec<u8> {
+    let mut races = read_plain_file(path).unwrap_or_default();
+    races.retain(|it| [SPIKY, CALM].contains(it));
+    races.split_off(races.len().saturating_sub(KEPT))
+}
+
+fn is_spiky(path: &Path) -> bool {
+    races(path).iter().filter(|&&it| it == SPIKY).count() >= ENOUGH
+}
+
+fn note(path: &Path, had_spike: bool) -> std::io::Result<()> {
+    let mut races = races(path);
+    if !had_spike && !races.contains(&SPIKY) {
+        return Ok(());
+    }
+    races.push(if had_spike { SPIKY } else { CALM });
+    fs::write(path, races)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_spiky_races_of_the_last_five_make_a_line_spiky() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("spikes.txt");
+        note(&path, false).unwrap();
+        assert!(!path.exists(), "a calm line leaves no file");
+        let after = |race: char| {
+            note(&path, race == 'x').unwrap();
+            if is_spiky(&path) { 's' } else { '-' }
+        };
+        assert_eq!(String::from_iter("x...x.xx....".chars().map(after)), "----s-sssss-");
+    }
+
+    #[test]
+    fn a_record_that_is_spoilt_is_taken_for_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("spikes.txt");
+        fs::write(&path, [0, 255, 7]).unwrap();
+        assert!(!is_spiky(&path) && !is_spiky(folder.path()));
+        assert!(note(folder.path(), true).is_err());
+    }
+
+    #[test]
+    fn the_next_race_is_told_once_of_the_spikes_of_those_before() {
+        let folder = tempfile::tempdir().unwrap();
+        let (data, path) = (DataFolder::new(folder.path()), folder.path().join("spikes.txt"));
+        let soon = |mut is_done: Box<dyn FnMut() -> bool + '_>| {
+            let nap = || std::thread::sleep(Duration::from_millis(10));
+            assert!((0..3000).inspect(|_| nap()).any(|_| is_done()));
+        };
+        fs::write(&path, "x").unwrap();
+        let mut record = LineRecord::new(&data);
+        (0..3).for_each(|_| record.handle_ending(Some(true)));
+        soon(Box::new(|| races(&path) == b"xx"));
+        let mut next = LineRecord::new(&data);
+        soon(Box::new(|| next.poll_spiky()));
+        assert!(!next.poll_spiky());
+    }
+}
