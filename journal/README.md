@@ -18,6 +18,9 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [waiting-for-dissent](waiting-for-dissent.md) | Five of eight, made safe against three liars by time. |
 | | [strikes](strikes.md) | When verdicts can't decide, all halt, and the log strikes seats out after one frame. |
 | | [leaving](leaving.md) | A leaver stays a member until the rest can spare it. |
+| | [fixed-places](fixed-places.md) | Teams are signed at the start, and a finisher's place when it leaves. |
+| | [fair-standings](fair-standings.md) | Each checkpoint vote says whether a race may be rated by it, and a duel stops without such votes. |
+| | [will](will.md) | A restart does not remember its votes, even in memory. |
 | | [two-results](two-results.md) | Which keys two results may name. |
 | **Smoothness** | [pacing](pacing.md) | How eight clocks keep in step. |
 | | [button-through-a-stall](button-through-a-stall.md) | Inputs are signed on through a stall. |

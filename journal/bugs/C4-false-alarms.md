@@ -24,6 +24,7 @@ Of 53 searched flags that were traced, 16 were the checker's own.
 | "Counted seats" that no ruling has readmitted, while such a seat is missing | The log records decisions in order, and may not record that time-out. So it has none after it, though the roll goes on | No ruling is demanded from the end of that window on. All must still count the same seats |
 | A seat that is not removed after 12 s | Its last datagrams were delayed, and still came | Its silence begins when they have |
 | Giving up 2 s too soon, by a seat that went deaf for good while the finish waited | The finish waits a window for a member that lacks a link, which may yet bring a proof | That wait gives no new hope either |
+| A seat that was paused just after the finish, as not removed | It had voted on the last frame, and only the result was slow | A seat that had so voted before it fell silent is owed no removal |
 | Giving up too soon, after half of the seats restarted at the finish | The quorum before that could only wait for a missed seat | That wait, of one window at most, gives no new hope |
 
 Two more mends were tried and taken out again, since the library now does better. A restarted process no longer gives up with the majority (W2), and

@@ -30,12 +30,7 @@ So is `a_liar_holds_a_lobby_with_no_more_than_one_life`.
 Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as a minute. A seat that really dies in a standstill of 42 s or more costs the rest their result
 ([X7](X-no-fix.md)), and so can one that dies near a long jump of several clocks. While such a seat is missing, a record of abandonment has older standings than its signer has seen certified, or none, which is less than P32 promised. The wire changes.
 
-Since only racing clears a seat, a record can also lack standings from *before* the standstill. A peer judges a certificate when it comes. If that is after a long wait, it leaves out one in which any member was out,
-heard or not, though the others recorded it in time. The checker dates the standings by when they were raced, and flags that. `a-certificate-comes-after-a-standstill` shows it on 8 seeds of 8, and on none before that mend.
-It is expected to fail, under X7. The search met it in `slow-flood`, on 1 seed of 8: a flooded seat got the certificate of frame 240 about 17 s after the others, with three liars out since frame 232, and recorded frame 120.
-Later changes of timing have moved that race, and it passes now. A flooded seat that had not even reached the certified frame did the same before the mend too, in one searched race.
-The search has since met these again, all with a record that verifies and has older standings or none: a seat that is behind when a liar passes it a certificate (`a-liar-passes-on-a-certificate-late`),
-one that takes a pause and two jumps of its clock for a long wait (`a-pause-and-two-clock-jumps`), and new processes that are told of one (`restart-hears-only-a-sleeper`). Those with every member still driving are mended: [R60](R60-a-restart-in-a-standstill-records-nothing.md).
+In version 4 a record could also lack standings from *before* the standstill, since a peer judged a certificate when it came. Six races showed that. [Each vote now says whether its standings are fair](../fair-standings.md), and they are rows of the table.
 
 ## What failed
 - Resignations that expire, a cap on the free rounds, and resigning after a pause were each holed within an hour.

@@ -1,6 +1,6 @@
 # W26. A player who was out, and quit in a freeze near the line, kept its place
 
-**State:** fixed in part: where a quorum hears the quit. **Found by:** a tester. It was listed under [X12](X-no-fix.md), which is now only about a player who is racing.
+**State:** fixed. **Found by:** a tester. It was listed under [X12](X-no-fix.md), which is now only about a player who is racing.
 
 ## How it showed
 A seat was suspended when the race stood still, a second before the last frame. It quit in that freeze. Its kart coasted over the line, and won 8 simulated races of 40.
@@ -10,21 +10,36 @@ Two things went by a clock that runs 60 frames into a freeze. The leaver dated i
 before the quit, so those called it heard, which closed its window.
 
 ## Fix
-A leaver dates its quit by how far the others report the race to be (`policy/ending.rs::leaves_at`). Before the finish, a peer proposes to remove each awaited seat that reported a leave before the race came to its crossing, or to the last frame
-(`policy/proposals.rs::last_leaves`). One that saw the finish before its player left reports no leave, so closing the game then costs no place.
+A leaver dates its quit by how far the others report the race to be (`policy/ending.rs::leaves_at`). A seat that is out in the last frame must be heard after it: by marks from 140 frames on, or at once by its vote on that frame.
+A process whose player left before that frame signs no such vote. So silence is the default, and a quit need reach nobody.
+
+A vote only brings the finish sooner, and has its holder call that seat heard. What is recorded follows from the roll alone, so a liar that shows its vote to only some splits nobody.
 
 ## Tests
-The W26 rows of `crates/lab/tests/bugs/table.rs`. `quits-while-out-in-a-freeze` kept the quitter on 20 seeds of 20, and now on none of 40. `out-at-the-finish-and-closes-after-it` holds the other side. The other three are a second tester's, and failed in most of its real races.
+The W26 rows of `crates/lab/tests/bugs/table.rs`. In `quitter-heard-by-a-minority` the quitter was removed in 0 races of 10, and now is in 10.
 
 ## Cost
-One more ruling before such a finish: 70 ms in that race. The removal can take away a voter that the finish needs, if as many others die at the line as the race can spare. So does any leave that comes sooner.
-The wire is unchanged, and `replay` confirms what it did before.
+
+| the wait for the result, median of 10 | before | after |
+|---|---|---|
+| a seat is out on a slow line, and stays | 0.97 s | 0.72 s |
+| it has quit, and all heard that | 5.6 s | 10.4 s |
+| it has quit, and a minority heard that | 1.2 s | 10.5 s |
+| it dies 0.1 s after the last frame | 1.0 s, and it keeps its place | 11.3 s, and it is last |
+
+Other changes of the same day are in those figures too.
 
 ## What failed
-The tighter date alone changed nothing, and nor did the removal alone. At first a leave counted whenever it came. The row `no-quorum-beside-the-result` caught that: a seat whose game had hung left 5 s after the last frame, and was removed. A report is unsigned, so a cheater can show its leave to only some. Every peer therefore accepts the finish without that removal, and a cheater can keep its place, as it can by staying.
+The first fix had each peer propose to remove a seat that had reported a leave. A report is unsigned, so two quitters who were heard by different racers split every round, and one that reached three of seven kept its place, in 6 of 6 real races.
+A signed leave would still have had to arrive.
 
-A tester then broke that in three ways. Two quitters who were heard by different racers had each side propose its own removal for ever, so there was no result: it now goes only in the first rounds.
-The removal waited for the quitter's vote on the last frame, which one that is out may skip: the voters now date the leave themselves. And a quitter that heard nobody fell back on its clock.
+With 75 frames in place of 140, two rows failed: a mark calls a seat heard for 60 frames after a freeze.
 
-A third tester had the quitter reach only three of seven. It keeps its place, in 6 of 6 real races, as it did before. Three can be liars, so the rest can't take their word: that needs a leave that is signed and dated, which is a new message.
-`quitter-heard-by-a-minority` is expected to fail.
+Without the vote, a seat that was merely out put the result off from 0.7 s to 2.4 s. If two others of four closed the game in that time there was none, in 20 of 20 (`two-close-after-the-finish`).
+And the limit on a window was then still 73 frames over, so a seat that died 0.3 s after the line was waited for and then kept. It is now 153.
+
+The vote was first withheld by the settled frame, which the node learns just after the state that it votes on. So it went out, and `quits-while-out-and-deaf-in-a-freeze` caught that.
+A seat that is out also skips a vote while its last is unconfirmed. With the finish just after a checkpoint it then cast none, and `two-close-after-the-finish` lost its result on 9 seeds of 20. It now always votes on such a frame.
+
+## A finish with no result burned CPU
+Each tick walked the whole window several times. It now bisects a run of silence, and skips to a seat's next decision. The simulation of the searched race that showed it went from 68 s of CPU to 4.2 s, one run each.
