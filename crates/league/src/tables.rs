@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use skidline_league_client::{Call, LinkKind, RaceState};
+use skidline_league_client::{Call, Folio, LinkKind, RaceState};
 use skidline_sync::{Bytes, Life, PublicKey};
 
 use crate::counting::Gist;
 use crate::database::{Table, json};
-use crate::rating::{Change, Form, Note};
+use crate::rating::{Change, Fate, Form, Note};
 
 macro_rules! table {
     ($row:ty, $name:literal, $key:literal, $($rest:ident)*) => {
@@ -36,6 +36,19 @@ mod nested {
         from: D,
     ) -> Result<T, D::Error> {
         serde_json::from_str(&String::deserialize(from)?).map_err(D::Error::custom)
+    }
+}
+
+/// A column of 0 or 1, since the two databases differ over booleans.
+pub mod flag {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &bool, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_i64((*value).into())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+        Ok(i64::deserialize(from)? != 0)
     }
 }
 
@@ -68,6 +81,14 @@ impl Player {
     }
 }
 
+/// A name that a player has had, with ASCII in lower case, for the search.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Name {
+    pub name: String,
+    pub key: PublicKey,
+}
+table!(Name, "names", "name, key",);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Race {
     /// It begins with the time at which it was made: see [`Race::id_at`].
@@ -84,8 +105,12 @@ pub struct Race {
     pub due: i64,
     /// Whether the league may lack a paper of this race by its own fault: one of the three constants below.
     pub lost: i64,
+    /// Of the last commit that changed it. None until a paper is handed in to this release.
+    #[serde(with = "nested")]
+    pub folio: Option<Folio>,
 }
-table!(Race, "races", "id", roster names state result since due lost);
+table!(Race, "races", "id", roster names state result since due lost folio);
+table!(Folio, "books", "book", number);
 
 impl Race {
     pub const NOT_LOST: i64 = 0;
@@ -104,6 +129,7 @@ impl Race {
             since: now,
             due: now + i64::from(call.seconds) * 1200,
             lost: Race::NOT_LOST,
+            folio: None,
         }
     }
 
@@ -125,7 +151,7 @@ impl Race {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Paper {
     pub race: String,
-    /// A result's identity, or the seat that signed a record: `3` for its first, and then `3.1`.
+    /// A result's identity, or the seat that signed a record: `3` for its first, and then `3.1`. Or `proof.3` for one that seat 3 cheated.
     pub slot: String,
     pub file: String,
     #[serde(with = "nested")]
@@ -143,9 +169,19 @@ pub struct Placing {
     pub before: Form,
     #[serde(flatten)]
     pub change: Change,
+    /// What it was rated by, where that was more than its place: see [`Placing::fate`].
+    #[serde(with = "nested")]
+    pub fate: Option<Fate>,
     pub at: i64,
 }
-table!(Placing, "placings", "race, key", note form place blame rating uncertainty fine suspicion at);
+table!(Placing, "placings", "race, key", note form place is_partial blame rating uncertainty fine suspicion fate at);
+
+impl Placing {
+    pub fn fate(&self) -> Fate {
+        let Change { place, blame, .. } = self.change;
+        self.fate.unwrap_or(Fate { place, blame, note: self.note, ..Fate::default() })
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Link {
@@ -179,8 +215,10 @@ pub struct Ticket {
     pub held_until: i64,
     /// A hash of the address that it was asked for from.
     pub origin: Bytes<4>,
+    /// As in its entry.
+    pub only_via: Option<String>,
 }
-table!(Ticket, "tickets", "key", life name build delays address rating met since expires race held_until origin);
+table!(Ticket, "tickets", "key", life name build delays address rating met since expires race held_until origin only_via);
 
 /// This player was given its call in time for the start.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

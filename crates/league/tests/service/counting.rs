@@ -200,30 +200,6 @@ pub fn all_leave_teams_but(race: &Race, teams: Vec<u8>, stayers: usize) -> Notar
 }
 
 #[tokio::test]
-async fn nor_can_the_last_few_join_the_winners_team() {
-    for (stayers, teams, moves) in [
-        (1, vec![0, 0], "+-"),
-        (1, vec![0, 1, 2, 3, 4, 5, 6, 0], "++++----"),
-        (3, vec![0, 1, 2, 3, 4, 0, 0, 0], "++++----"),
-        // Most have signed for these.
-        (3, vec![0, 1, 1, 0], "+--+"),
-    ] {
-        let field = Field::open(&format!("--seats {}", teams.len())).await;
-        let race = field.race().await;
-        let ranking = Vec::from_iter(race.roster.seats());
-        let outcome = Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking };
-        field
-            .result(
-                &race,
-                &all_leave_teams_but(&race, teams, stayers).end(outcome, Tally::default(), None),
-            )
-            .await
-            .unwrap();
-        assert_eq!(field.moves(&race).await, moves);
-    }
-}
-
-#[tokio::test]
 async fn nor_can_the_last_key_swap_the_result_for_another_with_the_same_places() {
     let field = Field::open("--seats 4").await;
     let race = field.race().await;
@@ -266,17 +242,17 @@ async fn nor_can_the_last_key_leave_the_winner_out_of_a_void() {
     }
 }
 
-/// Nothing orders the two friends of the cheater in seat 4. To rate the rest would make the runner-up a loser.
+/// Nothing orders the two friends of the cheater in seat 4. They are rated against the rest, and not against each other.
 #[tokio::test]
-async fn a_void_with_seats_in_no_known_order_costs_only_its_cheater() {
+async fn a_void_with_seats_in_no_known_order_is_rated_by_its_other_pairs() {
     let field = Field::open("--seats 5").await;
     let race = field.race().await;
     let notary = all_leave_but(&race, 3);
     let proof = notary.fork(seat(4));
     let void = notary.end(Outcome::Void { cheater: seat(4) }, Tally::default(), Some(proof));
     field.result(&race, &void).await.unwrap();
-    assert_eq!(field.places(&race).await, "-----");
-    assert_eq!(field.moves(&race).await, "====-");
+    assert_eq!(field.places(&race).await, "12335");
+    assert_eq!(field.moves(&race).await, "++---");
 }
 
 /// Those who left after the line have their places from the log. Seat 4 is the cheater.
@@ -296,19 +272,20 @@ async fn nor_can_the_last_few_leave_the_winner_out_of_a_void() {
     }
 }
 
-/// Seat 3 quits early. Seat 1 leaves after the line, which seat 0 had crossed no later.
+/// Seat 3 quits early. Seat 1 leaves after the line, which seat 0 had crossed in the same frame.
 #[tokio::test]
 async fn a_quitter_is_not_first_because_those_ahead_of_it_are_in_no_known_order() {
     let field = Field::open("--seats 4").await;
     let race = field.race().await;
     let mut notary = race.start();
     notary.rule(removal(seat(3), None));
-    notary.rule(removal(seat(1), Some(seats("01"))));
+    notary.rule(leaving(seat(1), Some((Seats::NONE, seats("0")))));
     notary.signers = seats("02");
     let proof = notary.fork(seat(2));
     let void = notary.end(Outcome::Void { cheater: seat(2) }, Tally::default(), Some(proof));
     field.result(&race, &void).await.unwrap();
-    assert_eq!(field.places(&race).await, "----");
+    assert_eq!(field.places(&race).await, "1143");
+    assert!(field.standings(&race).await.iter().all(|it| it.wins == 0));
 }
 
 /// Seat 3 never comes, and is removed. Seats 2 and 1 leave.
@@ -388,7 +365,7 @@ async fn races_that_cannot_be_rated_hold_up_no_other() {
     let mut sql = format!("UPDATE papers SET gist = 'torn' WHERE race = '{id}';");
     for n in 0..501 {
         sql += &format!(
-            "INSERT INTO races SELECT '{n}', roster, names, 'reported', NULL, 0, 0, 0 FROM races WHERE id = '{id}';
+            "INSERT INTO races SELECT '{n}', roster, names, 'reported', NULL, 0, 0, 0, 'null' FROM races WHERE id = '{id}';
              INSERT INTO papers VALUES ('{n}', '0', '', 'torn');"
         );
     }
@@ -418,4 +395,177 @@ async fn a_seat_that_is_in_a_voids_standings_many_times_has_one_place() {
         .await
         .unwrap();
     assert_eq!(field.places(&race).await, "1234");
+}
+
+/// Seats 0 and 1 have won and left, and their result has a receipt.
+#[tokio::test]
+async fn the_last_two_cannot_undo_a_race_with_a_second_result() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    for new_lives in ["", "23"] {
+        let mut notary = all_leave_but(&race, 2);
+        order(new_lives).into_iter().for_each(|it| notary.admit(it, fresh_life()));
+        field.result(&race, &notary.finish(order("0123"))).await.unwrap();
+    }
+    assert!(field.moves(&race).await.starts_with('+'), "the winner has no win");
+}
+
+/// Seats 0 and 1 have come first and second, and left. Nothing orders the two friends of the cheater in seat 4.
+#[tokio::test]
+async fn a_winner_is_rated_though_some_behind_it_are_in_no_known_order() {
+    let field = Field::open("--seats 5").await;
+    let race = field.race().await;
+    let notary = all_leave_but(&race, 3);
+    let proof = notary.fork(seat(4));
+    let void = notary.end(Outcome::Void { cheater: seat(4) }, Tally::default(), Some(proof));
+    field.result(&race, &void).await.unwrap();
+    assert!(field.moves(&race).await.starts_with("++"), "they gain nothing");
+}
+
+/// Seats 0 and 1 came first and second, and left. The last two sign two results in one round, and are named for it.
+#[tokio::test]
+async fn a_runner_up_loses_nothing_when_the_last_two_are_named_for_two_results() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    for ranking in ["0123", "0132"] {
+        field.result(&race, &all_leave_but(&race, 2).finish(order(ranking))).await.unwrap();
+    }
+    assert_eq!(field.moves(&race).await, "++--");
+    assert_eq!(field.places(&race).await, "1233");
+    let wins_and_fines = |it: &skidline_league_client::Standing| (it.wins, it.fine > 0.0);
+    let standings = Vec::from_iter(field.standings(&race).await.iter().map(wins_and_fines));
+    assert_eq!(standings, [(1, false), (0, false), (0, true), (0, true)]);
+}
+
+/// In each race a throwaway key signs two inputs before the first checkpoint, so the void has no standings.
+#[tokio::test]
+async fn a_friend_gains_nothing_by_races_that_are_void_before_anyone_drives() {
+    let field = Field::open("--seats 8").await;
+    let friend = fresh_key();
+    let mut score = 0.0;
+    for _ in 0..10 {
+        let race = field.race_of(&[vec![friend.clone()], keys(7)].concat()).await;
+        let at = race.roster.seat_of(&friend.public()).unwrap().index();
+        let (notary, cheater) = (race.start(), seat((at + 1) % 8));
+        let proof = notary.fork(cheater);
+        let void = notary.end(Outcome::Void { cheater }, Tally::default(), Some(proof));
+        field.result(&race, &void).await.unwrap();
+        score = field.standings(&race).await[at].score;
+    }
+    assert!(score < 1e-6, "it has a score of {score:.1} without a race");
+}
+
+/// The log has no finisher, and nothing orders the two who stayed.
+#[tokio::test]
+async fn a_void_with_no_standings_and_no_finisher_costs_only_its_cheater() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.rule(removal(seat(3), None));
+    let proof = notary.fork(seat(2));
+    let void = notary.end(Outcome::Void { cheater: seat(2) }, Tally::default(), Some(proof));
+    field.result(&race, &void).await.unwrap();
+    assert_eq!(field.places(&race).await, "----");
+    assert_eq!(field.moves(&race).await, "==-=");
+}
+
+/// Its seat was cut off at the finish, and held the proof that the rest never saw.
+#[tokio::test]
+async fn a_proof_in_a_record_fines_its_cheater_whether_it_comes_before_the_result_or_after() {
+    let field = Field::open("--seats 4").await;
+    let clean = field.race().await;
+    field.result(&clean, &clean.start().finish(order("0123"))).await.unwrap();
+    for comes_first in [true, false] {
+        let race = field.race().await;
+        let record =
+            race.start().record(seat(3), Seats::NONE, None, Some(race.start().fork(seat(0))));
+        if comes_first {
+            field.record(&race, &record).await.unwrap();
+        }
+        field.result(&race, &race.start().finish(order("0123"))).await.unwrap();
+        assert_eq!(field.record(&race, &record).await.unwrap().state, RaceState::Finished);
+        only_fines(&field, (&race, &clean), "0").await;
+    }
+}
+
+/// `race` has done to each seat just what `clean` did, but that the `cheaters` are fined, barred and have no win.
+pub async fn only_fines(field: &Field, (race, clean): (&Race, &Race), cheaters: &str) {
+    assert_eq!(field.places(race).await, field.places(clean).await);
+    let both = field.standings(race).await.into_iter().zip(field.standings(clean).await);
+    for (seat, (it, clean)) in race.roster.seats().iter().zip(both) {
+        let has_cheated = seats(cheaters).contains(seat);
+        assert!(
+            (it.rating - clean.rating).abs() + (it.uncertainty - clean.uncertainty).abs() < 1e-9
+        );
+        assert_eq!((it.fine > 0.0, it.barred_until > 0), (has_cheated, has_cheated), "{seat}");
+        assert_eq!((it.races, it.wins), (clean.races, if has_cheated { 0 } else { clean.wins }));
+    }
+}
+
+#[tokio::test]
+async fn a_team_race_is_rated_by_teams_though_most_have_left_after_the_line() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    let outcome =
+        Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking: order("0123") };
+    let result =
+        all_leave_teams_but(&race, vec![0, 1, 0, 1], 1).end(outcome, Tally::default(), None);
+    field.result(&race, &result).await.unwrap();
+    assert_eq!(field.moves(&race).await, "+-+-", "it is rated by seats");
+}
+
+/// Seat 2 has won and stayed.
+#[tokio::test]
+async fn the_last_key_cannot_give_its_win_to_another_afterwards() {
+    let field = Field::open("--seats 3").await;
+    let race = field.race().await;
+    for (ranking, is_valid) in [("201", true), ("021", false)] {
+        let mut notary = race.start();
+        notary.rule(removal(seat(0), Some(seats("02"))));
+        notary.signers = seats("12");
+        notary.rule(removal(seat(1), Some(seats("012"))));
+        notary.signers = seats("2");
+        assert_eq!(field.result(&race, &notary.finish(order(ranking))).await.is_ok(), is_valid);
+    }
+    assert_eq!(field.places(&race).await, "231");
+}
+
+/// Their end has no teams. To write other ones into the start, they would need a quorum of all the seats.
+#[tokio::test]
+async fn the_last_few_cannot_join_the_winners_team() {
+    for (count, stayers, moves) in
+        [(2, 1, "+-"), (4, 2, "++--"), (8, 1, "++++----"), (8, 3, "++++----")]
+    {
+        let field = Field::open(&format!("--seats {count}")).await;
+        let race = field.race().await;
+        let mut teams = Vec::from_iter(0..count);
+        let notary = all_leave_teams_but(&race, teams.clone(), stayers);
+        let result = notary.finish(Vec::from_iter(race.roster.seats()));
+        teams[usize::from(count) - 1] = 0;
+        let notary = all_leave_teams_but(&race, teams, stayers);
+        let mut forged =
+            serde_json::to_value(notary.finish(Vec::from_iter(race.roster.seats()))).unwrap();
+        let signatures = forged["log"][0]["signatures"].as_array_mut().unwrap();
+        signatures.retain(|it| it[0].as_u64().unwrap() as usize >= usize::from(count) - stayers);
+        let forged = serde_json::from_value(forged).unwrap();
+        assert_eq!(refusal(field.result(&race, &forged).await), (422, "invalid".into()));
+        field.result(&race, &result).await.unwrap();
+        assert_eq!(field.moves(&race).await, moves);
+    }
+}
+
+/// Seat 0 has won and left. After that the logs part: in one seat 1 leaves as the runner-up, and in the other seat 2.
+#[tokio::test]
+async fn of_two_results_only_the_places_count_that_were_fixed_before_their_logs_part() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    for ranking in ["0123", "0213"] {
+        let mut notary = all_leave_but(&race, 3);
+        order("123").into_iter().for_each(|it| notary.admit(it, fresh_life()));
+        notary.rule(removal(order(ranking)[1], Some(seats(&ranking[..2]))));
+        notary.signers = seats(&ranking[2..]);
+        field.result(&race, &notary.finish(order(ranking))).await.unwrap();
+    }
+    assert_eq!(field.page(&race).await.state, RaceState::Conflict);
+    assert_eq!((&*field.places(&race).await, &*field.moves(&race).await), ("1222", "+---"));
 }
