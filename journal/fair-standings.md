@@ -10,7 +10,7 @@ A liar could still hand one in ([L13](bugs/L13-fined-for-outwaiting-a-pause.md))
 |---|---|---|---|
 | judge a certificate when it comes (version 4) | flagged in 34 of 36 | a result in 20 of 20 | no standings |
 | sign no vote for unfair standings ([patch](data/no-unfair-votes.patch)) | 0 of 36 | a result in 2 of 20 | those of frame 600, at frame 1,330 |
-| **sign a bit in each vote** | SIXRACES | a result in 20 of 20 | no standings |
+| **sign a bit in each vote** | 0 of 120 | a result in 20 of 20 | no standings |
 
 Not voting deleted the most. But checkpoint votes also show a seat that it was not misled, so without them two wrong marks silence every honest seat.
 
