@@ -18,7 +18,7 @@ from math import ceil
 from pathlib import Path
 
 from . import attacks, draw, figures, players, promises, spoil, voting, wire
-from .log import OtherVersion
+from .log import OtherVersion, convicted
 from .record import GHOSTWRITERS, Record, only
 from .rig import Rig, end_group
 
@@ -83,6 +83,10 @@ def own_tools_accept(binary, race):
         yield from command(binary, "verify", record, "--roster", roster, "--abandonment")
         if not command(binary, "verify", record, "--roster", roster):
             yield "`verify` took a record of abandonment for a result"
+    for proof in race.folder.glob("seat-*.proof.json"):
+        yield from command(binary, "verify", proof, "--roster", roster, "--proof")
+        if framed := convicted(json.loads(proof.read_text()), race.roster) & set(race.honest):
+            yield f"{proof.name} convicts the honest seats {framed}"
     for seat in [seat for seat in race.honest if seat in race.results][:1]:
         result, identity = race.folder / f"seat-{seat}.result.json", race.results[seat]["statement"].encode()
         yield from command(binary, "verify", result, "--roster", roster, says=hashlib.sha256(identity).hexdigest())

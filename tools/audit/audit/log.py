@@ -180,3 +180,14 @@ def verify(result, roster):
     for seat, signature in result["signatures"].items():
         need(ed25519(roster["keys"][int(seat)], result["statement"].encode(), signature), f"seat {seat} did not sign")
     return log
+
+
+def convicted(late_proof, roster):
+    """The seats that a proof from after the finish convicts, or Invalid."""
+    log, cheaters = Log(roster), [fork["inputs"][0]["run"]["seat"] for fork in late_proof["forks"]]
+    for entry in late_proof["log"]:
+        log.append(entry)
+    need(late_proof["protocol"] == codec.VERSION, "it is of another version")
+    need(cheaters and len(set(cheaters)) == len(cheaters), "it accuses nobody, or somebody twice")
+    need(all(map(log.binding.convicts, late_proof["forks"], cheaters)), "no proof of cheating")
+    return set(cheaters)

@@ -47,7 +47,7 @@ def admitted(r):
     """The seats that gave up with a vote. Where seats only crash, `dropped_out` marks a life that was never let in."""
     paths = (r.folder / f"data-{s}/abandonment.json" for s in r.seats)
     records = {r.seat_of(it): json.loads(json.loads(it.read_text())["abandonment"]) for it in paths if it.exists()}
-    return [s for s, record in records.items() if not record["account"].get("dropped_out")]
+    return [s for s, it in records.items() if not it["account"].get("dropped_out") and s not in it["removed"]]
 
 
 def check_signatures(r, path, result):
