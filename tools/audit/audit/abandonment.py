@@ -20,7 +20,9 @@ def is_valid(certificate, log):
 
     return (
         len(votes) == len(certificate["signatures"])
-        and any(has_quorum(min(knew, len(log.rulings))) for knew, *_ in votes.values() if knew >= max(struck, default=0))
+        and any(
+            has_quorum(min(knew, len(log.rulings))) for knew, *_ in votes.values() if knew >= max(struck, default=0)
+        )
         and all(
             log.binding.good("checkpoint", seat, {"checkpoint": checkpoint, "height": knew, "fair": fair}, signature)
             for seat, (knew, fair, signature) in votes.items()
