@@ -19,4 +19,4 @@ since an index of `players` would be written eight times a race.
 `check_that_a_page_suggests` in `tools/league/cases.py` saves the files and runs the commands, for each kind of ending. `crates/league/tests/service/pages.rs` has the words.
 
 ## Cost
-A race's page reads its papers, which liars can make megabytes long. Records of abandonment are now public, as results were. The search ignores case only in ASCII.
+A race's page reads its results, which liars can make megabytes long. Records of abandonment are now public, as results were. The search ignores case only in ASCII.

@@ -618,7 +618,11 @@ async def check_that_a_page_suggests(rig):
     """Whatever became of a race, the files that its page offers pass the commands that it gives."""
     copy = await rig.copy("--rate", 100000, *QUICK)
     endings = dict(
-        finished=lambda it: [it.start().finish(ORDER), it.start().late_proof(3)],
+        finished=lambda it: [
+            it.start().finish(ORDER),
+            it.start().late_proof(3),
+            it.start().record(0, [], None, it.start().proof(4)),
+        ],
         void=lambda it: [it.start().end({"void": {"cheater": 3}}).result(it.start().proof(3))],
         abandoned=lambda it: [it.start().record(seat, [], it.start().certificate(120, ORDER)) for seat in (0, 1)],
         conflict=lambda it: [it.start().finish(ORDER), it.start().finish(ORDER[::-1])],

@@ -86,7 +86,7 @@ pub struct KeptPaper {
     pub kind: PaperKind,
     /// It is the result that counts.
     pub counts: bool,
-    /// The seats that signed it.
+    /// The seats that signed it. This and the next are empty if it is kept only as a proof.
     pub signers: Vec<usize>,
     /// The seats that it shows to have been removed from the race.
     pub removed: Vec<usize>,

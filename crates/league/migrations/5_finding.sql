@@ -1,6 +1,3 @@
--- See `Ticket::only_via`.
-ALTER TABLE tickets ADD COLUMN only_via TEXT;
-
 -- See `Name`. An index of `players` would be written for each player of each race.
 CREATE TABLE names (
     name TEXT COLLATE "C" NOT NULL,
@@ -8,3 +5,6 @@ CREATE TABLE names (
     PRIMARY KEY (name, key)
 );
 INSERT INTO names SELECT lower(name COLLATE "C"), key FROM players;
+
+-- See `Ticket::only_via`. It comes last, or running copies could not queue anyone while the names are copied.
+ALTER TABLE tickets ADD COLUMN only_via TEXT;

@@ -9,8 +9,9 @@ use serde_json::Value;
 use skidline_league_client::{
     KeptPaper, Leaderboard, Link, PaperKind, Placing, PlayerPage, RacePage, Standing,
 };
-use skidline_sync::PublicKey;
+use skidline_sync::{PublicKey, Seat};
 
+use crate::counting::Gist;
 use crate::database::{Database, json, list};
 use crate::rating::Change;
 use crate::tables::{self, Paper, Player, Race};
@@ -132,39 +133,43 @@ pub async fn paper(database: &Database, id: &str, name: &str) -> Result<Option<S
     Ok(papers.pop().map(|it| it.file))
 }
 
-/// What a race's papers say of themselves, in the fields that those of all versions have.
+/// What a race's papers say of themselves. Liars can make dozens of long records, so only the results are read whole.
 pub async fn papers(database: &Database, id: &str) -> Result<Vec<KeptPaper>> {
     #[derive(Deserialize)]
     struct Row {
-        slot: String,
-        file: String,
+        #[serde(flatten)]
+        paper: Paper,
         result: Option<String>,
     }
+    // The fields that the results of all versions have.
     #[derive(Deserialize)]
     struct File {
-        statement: Option<String>,
-        abandonment: Option<String>,
-        #[serde(default)]
+        statement: String,
         signatures: BTreeMap<usize, IgnoredAny>,
     }
-    let read = |Row { slot, file, result }| {
-        let File { statement, abandonment, signatures } = serde_json::from_str(&file)?;
-        let (kind, text) = match (statement, abandonment) {
-            (Some(text), _) => (PaperKind::Result, serde_json::from_str(&text)?),
-            (_, Some(text)) => (PaperKind::Abandonment, serde_json::from_str(&text)?),
-            _ => (PaperKind::Proof, Value::Null),
+    #[derive(Deserialize)]
+    struct Statement {
+        removed: Vec<Seat>,
+    }
+    let read = |Row { paper: Paper { slot, file, gist, .. }, result }| {
+        let (kind, signers, removed) = match gist {
+            Gist::Result(..) => {
+                let File { statement, signatures } = serde_json::from_str(&file)?;
+                let Statement { removed } = serde_json::from_str(&statement)?;
+                (PaperKind::Result, signatures.into_keys().collect(), removed)
+            }
+            Gist::Record(it) => (PaperKind::Abandonment, vec![it.seat.index()], it.removed),
+            // A record that is kept only for the proof in it.
+            Gist::Proof(_) if file.contains("abandonment") => {
+                (PaperKind::Abandonment, vec![], vec![])
+            }
+            Gist::Proof(_) => (PaperKind::Proof, vec![], vec![]),
         };
-        let by = usize::deserialize(&text["account"]["seat"]).ok();
-        Ok(KeptPaper {
-            counts: result.as_ref() == Some(&slot),
-            name: slot,
-            kind,
-            signers: signatures.into_keys().chain(by).collect(),
-            removed: Vec::deserialize(&text["removed"]).unwrap_or_default(),
-        })
+        let removed = removed.into_iter().map(Seat::index).collect();
+        Ok(KeptPaper { counts: result.as_ref() == Some(&slot), name: slot, kind, signers, removed })
     };
-    let sql =
-        "SELECT slot, file, result FROM races JOIN papers ON race = id WHERE id = $1 ORDER BY slot";
+    let sql = "SELECT race, slot, gist, result, CASE WHEN length(slot) = 64 THEN file ELSE substr(file, 1, 20) END AS file
+               FROM races JOIN papers ON race = id WHERE id = $1 ORDER BY slot";
     let rows: Vec<Row> = database.connect_for_request().await?.select(sql, [id.into()]).await?;
     rows.into_iter().map(read).collect()
 }
