@@ -31,7 +31,7 @@ Its text has their hash, so nobody can swap one on the way ([L26](bugs/L26-a-rec
 A duellist could keep back its votes from the moment that it led, race on, and quit if it lost. In `duellist-keeps-back-its-votes` the honest seat raced to frame 1,686 with the standings of frame 240. It now stops at 534.
 Wrong votes and unfair ones would do as well as none, so the limit goes by the newest fair certificate.
 
-A stop alone would cost a result whenever two checkpoints running fail, since a life votes once on a frame. So a stopped duel also gets a second vote, and further reruns. In 20 simulated duels of 20 s each:
+A stop alone would cost a result whenever two checkpoints running fail, since a life votes once on a frame: `duellists-glitch-in-turn` had none in 5 of 5. So a stopped duel also gets a second vote, and further reruns. In 20 simulated duels of 20 s each:
 
 | duel | results, before and after | median stall, before | after |
 |---|---|---|---|
@@ -45,5 +45,8 @@ A stop alone would cost a result whenever two checkpoints running fail, since a 
 | one game drifts for 1 or 3 s | 40, 40 | 0% | 0% |
 | for 6 s | 20, 20 | 0% | a freeze of 2.4 s |
 | for 12 s | 20, 20 | 0% | a freeze of 8.5 s |
+
+The limit was first counted from the roll's removal of the third seat. After a long standstill the log can record that much later, with only unfair certificates between. Such a duel was born beyond its limit, and
+three honest seats had no result in 10 of 10 (`a-duel-that-is-born-stopped`). It now also counts from a peer's last vote among three.
 
 So only a game that stays wrong pays, by waiting where it would have shown two different races. A duellist can still quit with a lead of 5 s ago, and half of a larger race with one of any age ([L21](bugs/L21-quitting-can-lock-in-a-lead.md)).

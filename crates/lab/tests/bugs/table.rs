@@ -82,6 +82,7 @@ pub const ROWS: &[Row] = &[
     row("L13", "two-liars-while-one-is-missed", &[NobodyRemoved, ResultFor(&[0, 1, 2, 3, 6, 7])]),
     row("L13", "void-with-old-standings", &[Void, NoStandingsAfter(0)]),
     row("L21", "duellist-keeps-back-its-votes", &[RecordsFrom(240, 240), SettlesAtMost(0, 540)]),
+    row("L21", "a-duel-that-is-born-stopped", &[ResultFor(&[0, 1])]),
     row("L21", "duellists-glitch-in-turn", &[ResultFor(&[0, 1]), Replays(0)]),
     row("X6", "fork-at-the-finish-and-a-long-cut", &[Convicts(7)]),
     row("C4", "paused-just-after-the-finish", &[Keeps(&[2])]),
