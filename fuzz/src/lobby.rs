@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
 use skidline_lobby::{Card, Door, Hello, Link, Notice, Player, Room, Secret};
-use skidline_sync::{Bytes, MAX_SEATS, SecretKey, Session, Setup, Time};
+use skidline_sync::{Bytes, SecretKey, Session, Setup, Time, USUAL_SEATS};
 
 use crate::damage;
 
@@ -45,7 +45,7 @@ pub fn play(script: &[u8]) {
 
 fn run(script: &mut Unstructured) -> Result<()> {
     let host = honest(0, script.arbitrary::<bool>()?.then(Vec::new));
-    let expected = script.int_in_range(2..=MAX_SEATS)?;
+    let expected = script.int_in_range(2..=USUAL_SEATS)?;
     let mut room = Room::new(secret(), host.clone(), expected, 5, Some("http://here".into()));
     let (friend, mut now, mut after) = (honest(FRIEND, None), Time(0), 0);
     let greet = |room: &mut Room, after| {
@@ -118,7 +118,7 @@ fn mislead(script: &mut Unstructured, me: &Player, mut notice: Notice) -> Result
     if let Notice::Start(card) = &mut notice {
         for _ in 0..script.int_in_range(0..=2)? {
             match script.int_in_range(0..=4)? {
-                0 => card.players.truncate(script.int_in_range(0..=MAX_SEATS)?),
+                0 => card.players.truncate(script.int_in_range(0..=USUAL_SEATS)?),
                 1 => card.players.push(guest(script)?),
                 2 => card.seconds = damage::number(script)?,
                 3 => card.heat = damage::number(script)?,

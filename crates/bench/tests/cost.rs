@@ -64,19 +64,22 @@ fn world() {
 fn nearly_no_calm_beat_allocates() {
     let keys = PerSeat::from_fn(|seat| SecretKey::from_seed([seat.into(); 32]));
     let lives = PerSeat::from_fn(|seat| Bytes([seat.into(); 8]));
-    let roster = Roster::new("calm", &keys.0.each_ref().map(SecretKey::public), &lives.0).unwrap();
-    let mut peers = PerSeat::from_fn(|seat| {
+    let roster =
+        Roster::new("calm", &keys.0.each_ref().map(SecretKey::public)[..8], &lives.0[..8]).unwrap();
+    let peer = |seat: Seat| {
         let rules = Rules { seats: 8, seconds: 60, state_bytes: 0, stick_bits: 0, seed: 1 };
         let (roster, key, life) = (roster.clone(), keys[seat].clone(), lives[seat]);
         let setup = Setup { roster, key, life, config: Config::default() };
         (Session::new(Skidline::new(rules), setup, Time(0)).unwrap(), Time(0))
-    });
+    };
+    let mut peers = Vec::from_iter(roster.seats().iter().map(peer));
     let mut inboxes = PerSeat::<VecDeque<(Time, Vec<u8>)>>::default();
     let (mut calm, mut allocating) = (0, 0);
-    while let Some((seat, now)) = peers.iter().map(|(seat, it)| (seat, it.1)).min_by_key(|it| it.1)
+    while let Some((seat, now)) =
+        roster.seats().iter().zip(peers.iter().map(|it| it.1)).min_by_key(|it| it.1)
         && now < Time(30_000_000)
     {
-        let (session, wake) = &mut peers[seat];
+        let (session, wake) = &mut peers[seat.index()];
         let (operations, mut has_sent) = (session.node().public_key_operations(), false);
         let cost = measure(|| {
             while let Some((at, datagram)) = inboxes[seat].pop_front_if(|it| it.0 <= now) {

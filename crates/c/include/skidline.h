@@ -12,7 +12,7 @@
 #include <stdint.h>
 
 // The most seats a race can have.
-#define SKIDLINE_MAX_SEATS 8
+#define SKIDLINE_MAX_SEATS 12
 
 // The most bytes in a result's payload.
 #define SKIDLINE_MAX_PAYLOAD 256

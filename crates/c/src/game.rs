@@ -8,7 +8,7 @@ use crate::boundary::{Code, Failure, guard, read};
 use crate::event::Event;
 
 /// The most seats a race can have.
-pub const MAX_SEATS: usize = 8;
+pub const MAX_SEATS: usize = 12;
 const _: () = assert!(MAX_SEATS == sync::MAX_SEATS);
 /// The most bytes in a result's payload.
 pub const MAX_PAYLOAD: usize = 256;
@@ -114,7 +114,7 @@ impl Game {
         } else if !(1..=LARGEST_STATE).contains(&game.state_size) {
             "state_size is not between 1 byte and 256 MiB"
         } else if !(2..=MAX_SEATS).contains(&game.seats) {
-            "seats is not between 2 and 8"
+            "seats is not between 2 and 12"
         } else {
             return Ok(game);
         };

@@ -41,7 +41,7 @@ pub struct PlayArgs {
     #[arg(value_name = "SCENARIO.toml")]
     scenario: Option<PathBuf>,
     /// Your seat [default: the first that no fault names]
-    #[arg(long, value_parser = clap::value_parser!(u8).range(0..8))]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(0..skidline_sync::MAX_SEATS as i64))]
     seat: Option<u8>,
     /// The seed of the track, the bots and the network [default: random]
     #[arg(long, value_name = "S")]

@@ -16,7 +16,7 @@ const FULL_CATCH_UP: i64 = 160 * METRE;
 /// What every peer must agree on before a race.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rules {
-    /// How many karts, 2 to 8.
+    /// How many karts, 2 to 12.
     pub seats: usize,
     /// How long the race lasts, up to a day: at least 90% of this and at most 120%.
     pub seconds: u32,

@@ -52,7 +52,7 @@ impl Fixture {
         let text = format!("name = 'made up'\nseconds = 40\nfault = [{}]", tables.join(","));
         let keys = PerSeat::from_fn(|seat| SecretKey::from_seed([seat.into(); 32]).public());
         let mut record = Record::new(
-            Roster::new("race", &keys.0, &[Default::default(); 8]).unwrap(),
+            Roster::new("race", &keys.0[..8], &[Default::default(); 8]).unwrap(),
             Some(text.clone()),
         );
         for (index, fault) in Scenario::parse(&text).unwrap().faults.iter().enumerate() {
@@ -66,9 +66,9 @@ impl Fixture {
             record.faults.push(line(true, after));
             record.faults.extend(fault.lasts().map(|span| line(false, after + span)));
         }
-        record.traces = PerSeat::from_fn(|seat| trace_of(seat, outs));
+        record.traces = PerSeat::usual(|seat| trace_of(seat, outs));
         let removed: Vec<_> = outs.iter().filter(|o| o.2.is_none()).map(|o| seat(o.0)).collect();
-        let signers = Seats::ALL - removed.iter().copied().collect();
+        let signers = Seats::USUAL - removed.iter().copied().collect();
         let ranking = signers.iter().chain(removed.iter().rev().copied()).collect();
         let outcome = Outcome::Finished { frame: Frame(LAST), hash: state(LAST), ranking };
         let (charged, lives, standings) = (vec![0; 8], vec![None; 8], None);
@@ -158,11 +158,11 @@ impl Fixture {
 }
 
 pub fn certified(frame: i32) -> Certified {
-    Certified { frame: Frame(frame), hash: state(frame), signers: Seats::ALL }
+    Certified { frame: Frame(frame), hash: state(frame), signers: Seats::USUAL }
 }
 
 pub fn settle(frame: i32, outs: &[Out]) -> Entry {
-    let inputs = PerSeat::from_fn(|seat| counts(seat, frame, outs).then(|| button(seat, frame)));
+    let inputs = PerSeat::usual(|seat| counts(seat, frame, outs).then(|| button(seat, frame)));
     Entry::Settle { frame: Frame(frame), inputs, hash: state(frame) }
 }
 

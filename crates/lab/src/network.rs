@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::SplitMix64;
-use skidline_sync::{MAX_SEATS, PerSeat, Seat, Seats, Time};
+use skidline_sync::{MAX_SEATS, PerSeat, Seat, Seats, Time, USUAL_SEATS};
 
 use crate::plan::Plan;
 use crate::record::Outage;
@@ -238,7 +238,14 @@ impl Access {
 impl Link {
     fn new(plan: &Plan, from: Seat, to: Seat) -> Link {
         let (scenario, spec) = (&plan.scenario, &plan.scenario.network);
-        let index = from.index() * MAX_SEATS + to.index();
+        // The links among the usual seats have the same dice however many more a race may have.
+        let (from_at, to_at) = (from.index(), to.index());
+        let is_usual = from_at.max(to_at) < USUAL_SEATS;
+        let index = if is_usual {
+            from_at * USUAL_SEATS + to_at
+        } else {
+            (MAX_SEATS + from_at) * MAX_SEATS + to_at
+        };
         let losses = [spec.loss, scenario.seat(from).loss, scenario.seat(to).loss];
         let dice = plan.seed.dice("link outages", index);
         Link {

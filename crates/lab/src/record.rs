@@ -157,7 +157,7 @@ impl Record {
         write_outages(folder, &self.outages)?;
         for (seat, lines) in self.traces.iter() {
             let mut trace = Vec::new();
-            lines.iter().for_each(|line| line.encode(&mut trace));
+            lines.iter().for_each(|line| line.encode(self.roster.seats().len(), &mut trace));
             put(&trace_file(seat), self.roster.seats().contains(seat).then_some(&trace))?;
             put(&result_file(seat), self.results[seat].as_deref().map(str::as_bytes))?;
             let abandonment = self.abandonments.as_ref().and_then(|all| all[seat].as_deref());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use skidline_kart::{Rules, Skidline};
-use skidline_sync::{MAX_SEATS, Seat};
+use skidline_sync::{Seat, USUAL_SEATS};
 use skidline_terminal::{Flag, SIGINT, SIGTERM, is_unheard, say};
 use skidline_window::{Key, Scene, Stage, Window};
 
@@ -27,7 +27,7 @@ impl Screen {
         let window = (!headless).then(|| Window::open(quit.clone())).transpose();
         let window = window.map_err(|error| anyhow!("{error}: add --headless to do without"))?;
         let game = Skidline::new(Rules {
-            seats: MAX_SEATS,
+            seats: USUAL_SEATS,
             seconds: 50,
             state_bytes: 0,
             stick_bits: 0,

@@ -9,8 +9,8 @@ use skidline_lobby::{
     Advice, Card, HostGone, LOBBY_WAIT, Link, Lookout, Notice, Room, Secret, Visit,
 };
 use skidline_sync::{
-    Bytes, Config, Frame, Life, MAX_SEATS, Outcome, PROTOCOL_VERSION, RaceResult, Seat, SecretKey,
-    Setup, Time,
+    Bytes, Config, Frame, Life, Outcome, PROTOCOL_VERSION, RaceResult, Seat, SecretKey, Setup,
+    Time, USUAL_SEATS,
 };
 use skidline_watch::webrtc::{Booth, Follow, Venue};
 use skidline_webrtc::{Endpoint, Player, now, random};
@@ -108,7 +108,7 @@ pub fn locker_to_host(
         secret: Secret::draw(),
         host: SecretKey::from_seed(seed.0).public(),
     };
-    let (seconds, expected) = (seconds.clamp(1, 3600), expected.clamp(2, MAX_SEATS));
+    let (seconds, expected) = (seconds.clamp(1, 3600), expected.clamp(2, USUAL_SEATS));
     Ok(serde_json::to_string(&Locker { seconds, expected, ..Locker::new(link, seed, name) })?)
 }
 
@@ -199,7 +199,8 @@ impl Racer {
         is_traced: bool,
     ) -> Result<Racer, JsError> {
         let locker: Locker = serde_json::from_str(locker)?;
-        let rules = Rules { seats: MAX_SEATS, seconds: 50, state_bytes: 0, stick_bits: 0, seed: 0 };
+        let rules =
+            Rules { seats: USUAL_SEATS, seconds: 50, state_bytes: 0, stick_bits: 0, seed: 0 };
         let mut racer = Racer {
             key: SecretKey::from_seed(locker.seed.0),
             endpoint: None,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skidline_kart::{Rules, Skidline};
-use skidline_sync::{MAX_DATAGRAM, MAX_SEATS, PublicKey, SecretKey, Time};
+use skidline_sync::{MAX_DATAGRAM, PublicKey, SecretKey, Time, USUAL_SEATS};
 use skidline_watch::Rerun;
 use skidline_webrtc::{Datagram, Endpoint, Meeting, now};
 use wasm_bindgen::prelude::*;
@@ -78,7 +78,7 @@ impl Reel {
         let whole = playable(&[&head, &own]);
         let mut sources = Vec::new();
         if let Some(endpoint) = &endpoint {
-            endpoint.admit_strangers(MAX_SEATS);
+            endpoint.admit_strangers(USUAL_SEATS);
             for &key in rivals.iter().filter(|_| whole.is_none()) {
                 endpoint.connect(key);
                 sources.push(Source { key, count: None, parts: BTreeMap::new(), next: 0 });

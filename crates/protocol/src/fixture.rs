@@ -5,7 +5,8 @@ pub use std::time::Duration;
 use crate::Game;
 pub use crate::wire::*;
 pub use crate::{
-    Bytes, Change, Frame, Hash, Life, Outcome, PerSeat, Roster, Seat, Seats, SecretKey, Time, Why,
+    Bytes, Change, Frame, Hash, Life, Outcome, PerSeat, Roster, Seat, Seats, SecretKey, Time,
+    USUAL_SEATS, Why,
 };
 
 pub const MICROSECOND: Duration = Duration::from_micros(1);
@@ -36,12 +37,12 @@ pub fn life(seat: Seat) -> Life {
 }
 
 pub fn roster(name: &str) -> Roster {
-    roster_of(name, Seats::ALL.len())
+    roster_of(name, Seats::USUAL.len())
 }
 
 pub fn roster_of(name: &str, size: usize) -> Roster {
     let (keys, lives) = (PerSeat::from_fn(|seat| key(seat).public()), PerSeat::from_fn(life));
-    Roster::new(name, &keys.0[..size], &lives.0[..size]).unwrap()
+    Roster::new(name, &keys.0[..USUAL_SEATS][..size], &lives.0[..USUAL_SEATS][..size]).unwrap()
 }
 
 /// Every stream at `frame`, but those of `behind` at `theirs`.
@@ -254,7 +255,7 @@ impl Game for Diary {
         Some(bytes.to_vec())
     }
     fn ranking(&self, state: &Vec<u8>) -> Option<Vec<Seat>> {
-        (state.len() >= self.frames).then(|| Seats::ALL.iter().collect())
+        (state.len() >= self.frames).then(|| Seats::USUAL.iter().collect())
     }
     fn standings(&self, _: &Vec<u8>) -> Vec<Seat> {
         [3, 0, 1, 2, 4, 5, 6, 7].map(seat).into()

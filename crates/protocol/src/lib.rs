@@ -24,7 +24,7 @@ pub use base::ranking::{BadRanking, Details};
 pub use base::roster::{
     Life, PROTOCOL_VERSION, PublicKey, Roster, RosterError, SecretKey, Signature,
 };
-pub use base::seat::{MAX_SEATS, PerSeat, Seat, Seats, SeatsIter};
+pub use base::seat::{MAX_SEATS, PerSeat, Seat, Seats, SeatsIter, USUAL_SEATS};
 pub use base::setup_error::SetupError;
 pub use base::time::{FRAMES_PER_SECOND, Frame, Time};
 pub use protocol::abandonment::{

@@ -1,6 +1,6 @@
 //! The protocol's messages and rules, in one place. They change with its [version](crate::PROTOCOL_VERSION).
 
-pub use crate::base::seat::{USUAL_SEATS, WIRE_SEATS};
+pub use crate::base::seat::WIRE_SEATS;
 pub use crate::base::time::{Beat, FRAME};
 pub use crate::base::{Few, sorted};
 pub use crate::protocol::agreement::{Agreement, Ballot, Opinion, Round};

@@ -31,8 +31,10 @@ const GREY: Colour = Colour::hex(0xa9b2cc);
 const BANNER: Colour = Colour::hex(0xe8402f);
 
 fn livery(seat: Seat) -> Colour {
-    const LIVERIES: [u32; MAX_SEATS] =
-        [0xf5333f, 0x2f8bff, 0xffc914, 0x2fd06b, 0xb15cff, 0xff8a1f, 0x2fe0dc, 0xff7ac8];
+    const LIVERIES: [u32; MAX_SEATS] = [
+        0xf5333f, 0x2f8bff, 0xffc914, 0x2fd06b, 0xb15cff, 0xff8a1f, 0x2fe0dc, 0xff7ac8, 0xa8d92b,
+        0x4a4fd8, 0xa9703c, 0x8a97a8,
+    ];
     Colour::hex(LIVERIES[seat.index()])
 }
 

@@ -10,8 +10,10 @@ use skidline_sync::{
 };
 
 /// What to call the bot in each seat.
-pub const BOT_NAMES: [&str; MAX_SEATS] =
-    ["Blaze", "Comet", "Dash", "Gecko", "Jinx", "Nitro", "Ripple", "Zippy"];
+pub const BOT_NAMES: [&str; MAX_SEATS] = [
+    "Blaze", "Comet", "Dash", "Gecko", "Jinx", "Nitro", "Ripple", "Zippy", "Pickle", "Quasar",
+    "Rusty", "Sprocket",
+];
 
 /// One picture's worth of a race.
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 //! A race as someone with no seat sees it.
 
 use skidline_kart::{Rules, Skidline};
-use skidline_sync::{Event, Game, MAX_SEATS, Seat, Seats, Time};
+use skidline_sync::{Event, Game, Seat, Seats, Time, USUAL_SEATS};
 use skidline_watch::{Carrier, Link, Options, Spectator, Status};
 
 use crate::{Scene, Stage, Verdict, Watched, names};
@@ -29,7 +29,8 @@ impl<C: Carrier> Stand<C> {
     pub fn new(link: &Link, carrier: C, options: &Options, secret: [u8; 32], now: Time) -> Self {
         let make = |rules: &str| Some(Watched::new(Skidline::new(Rules::from_text(rules)?)));
         let spectator = Spectator::new(link, Box::new(make), carrier, options, secret, now);
-        let rules = Rules { seats: MAX_SEATS, seconds: 50, state_bytes: 0, stick_bits: 0, seed: 0 };
+        let rules =
+            Rules { seats: USUAL_SEATS, seconds: 50, state_bytes: 0, stick_bits: 0, seed: 0 };
         let mut scene = Scene::new(Skidline::new(rules), Seat::new(0).expect("every race has it"));
         for (seat, name) in Seats::ALL.iter().zip(link.noted("name")) {
             scene.names[seat] = name.chars().filter(|it| !it.is_control()).take(16).collect();

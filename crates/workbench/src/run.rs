@@ -26,7 +26,7 @@ pub struct RunArgs {
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<Setting>,
     /// Has each race drawn among at most this many of its scenario's seats, with their lines and faults.
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=8))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=skidline_sync::MAX_SEATS as i64))]
     seats: Option<u8>,
     /// The folder to leave traces, results and summary.json in. An earlier run there moves to
     /// DIR/earlier-1/, the next to DIR/earlier-2/, and so on.

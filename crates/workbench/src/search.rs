@@ -33,8 +33,8 @@ pub struct SearchArgs {
     /// The seed of everything random.
     #[arg(long, value_name = "S", default_value_t = 1)]
     seed: u64,
-    /// How many seats every race has [default: any number from 2 to 8]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=8))]
+    /// How many seats every race has, up to 12 [default: any number from 2 to 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=skidline_sync::MAX_SEATS as i64))]
     #[arg(conflicts_with = "bases")]
     seats: Option<u8>,
     /// The folder to leave the scenario of each failure in, instead of printing it.

@@ -67,7 +67,7 @@ fn digest(plan: &Plan) -> u64 {
     let record = sim.finish().record;
     for lines in &record.traces.0 {
         let mut trace = Vec::new();
-        lines.iter().for_each(|line| line.encode(&mut trace));
+        lines.iter().for_each(|line| line.encode(plan.scenario.players, &mut trace));
         trace.hash(&mut hasher);
     }
     (record.results, record.replays).hash(&mut hasher);

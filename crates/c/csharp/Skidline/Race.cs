@@ -5,7 +5,7 @@ namespace Skidline
     /// <summary>What comes before and after a race. A call that fails throws a SkidlineException.</summary>
     public static unsafe class Race
     {
-        public const int MaxSeats = 8, MaxDatagram = 1200, MaxPayload = 256, NoFrame = -1, NoTeam = 255;
+        public const int MaxSeats = 12, MaxDatagram = 1200, MaxPayload = 256, NoFrame = -1, NoTeam = 255;
 
         /// <summary>Draws a secret key into a new file, and gives its public key as a roster has it.</summary>
         public static string CreateKey(string keyPath)

@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrIn, recvmmsg, sendmmsg};
 use skidline_lab::plan::Plan;
 use skidline_lab::report::Summary;
-use skidline_sync::{FRAMES_PER_SECOND, MAX_SEATS};
+use skidline_sync::{FRAMES_PER_SECOND, USUAL_SEATS};
 use skidline_terminal::say;
 
 use crate::system::{bind, cpu_time, die_with, explain, this_program};
@@ -41,7 +41,7 @@ impl Floor {
         let seconds = plans.iter().map(|plan| plan.scenario.seconds).fold(0.0, f64::max);
         let frames = (seconds * f64::from(FRAMES_PER_SECOND)) as u32;
         for _ in 0..plans.len().div_ceil(RACES_FOR_EACH) {
-            let sockets = (0..MAX_SEATS).map(|_| bind()).collect::<Result<Vec<_>>>()?;
+            let sockets = (0..USUAL_SEATS).map(|_| bind()).collect::<Result<Vec<_>>>()?;
             let addresses = sockets.iter().map(|socket| socket.local_addr());
             let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
             for (socket, own) in sockets.into_iter().zip(&addresses) {
@@ -73,7 +73,7 @@ impl Floor {
 
 /// One bare peer, with its socket as standard input.
 pub fn bare_peer(args: BareArgs) -> Result<ExitCode> {
-    const BATCH: usize = 2 * MAX_SEATS;
+    const BATCH: usize = 2 * USUAL_SEATS;
     die_with(args.launcher_pid)?;
     let socket = io::stdin().as_raw_fd();
     let others: Vec<_> = args.others.iter().map(|&to| Some(SockaddrIn::from(to))).collect();

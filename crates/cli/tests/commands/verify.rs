@@ -73,14 +73,14 @@ fn signed_result(roster: &Roster, signers: [usize; 5], restarted: Option<Seat>) 
         let sign = |seat| (seat, context.sign(&key(seat), seat, body.clone()).signature);
         log.push(Certificate { signatures: voters.iter().map(sign).collect(), body }, context);
     };
-    let (lives, setup) = (PerSeat([Some(Bytes([1; _])); _]), Hash::default());
-    rule(&mut context, Ruling::Start { lives, setup, teams: Vec::new() }, Seats::ALL);
+    let (lives, setup) = (PerSeat::usual(|_| Some(Bytes([1)); _]), Hash::default());
+    rule(&mut context, Ruling::Start { lives, setup, teams: Vec::new() }, Seats::USUAL);
     if let Some(seat) = restarted {
         let request = JoinRequest { life: Bytes([2; _]), term: 1, setup };
         let admission = Ruling::Admit(context.sign(&key(seat), seat, request));
         rule(&mut context, admission, signers.without(seat).with(Seat::new(2).unwrap()));
     }
-    let ranking = signers.iter().chain(Seats::ALL - signers).collect();
+    let ranking = signers.iter().chain(Seats::USUAL - signers).collect();
     let outcome = Outcome::Finished { frame: Frame(9), hash: setup, ranking };
     rule(&mut context, Ruling::End(outcome, Default::default()), signers);
 
@@ -93,7 +93,7 @@ fn signed_result(roster: &Roster, signers: [usize; 5], restarted: Option<Seat>) 
 #[test]
 fn two_results_that_conflict_name_the_keys_that_lied_and_not_one_that_restarted() {
     let (bench, keys) = (Bench::new(), PerSeat::from_fn(|seat| key(seat).public()).0);
-    let roster = Roster::new("fork", &keys, &[Bytes([1; _]); 8]).unwrap();
+    let roster = Roster::new("fork", &keys[..8], &[Bytes([1; _]); 8]).unwrap();
     bench.write("a", &signed_result(&roster, [0, 1, 2, 3, 4], None));
     bench.write("b", &signed_result(&roster, [3, 4, 5, 6, 7], None));
     bench.write("restart", &signed_result(&roster, [3, 4, 5, 6, 7], Seat::new(4)));

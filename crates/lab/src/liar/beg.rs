@@ -1,7 +1,7 @@
 //! `beg`: every unsigned way of asking a peer to spend its uplink, all at once.
 
+use skidline_sync::PerSeat;
 use skidline_sync::wire::{FIRST_FRAME, Held, Need, Part, PieceId, Redundancy, Relays};
-use skidline_sync::{PerSeat, Seats};
 
 use super::{Cheat, Letter, Turn, claims};
 
@@ -23,8 +23,8 @@ impl Cheat for Beg {
         let held = PerSeat::from_fn(|seat| (turn.forger.held[seat] - DENIED).max(FIRST_FRAME));
         (report.held, report.need, report.redundancy) =
             (Held::new(&held), Need::Snapshot, Redundancy::Double);
-        report.relays = Relays { needed: Seats::ALL, standby: Seats::ALL };
-        (report.unanchored, report.heard) = (Seats::ALL, Seats::ALL);
+        report.relays = Relays { needed: turn.forger.all(), standby: turn.forger.all() };
+        (report.unanchored, report.heard) = (turn.forger.all(), turn.forger.all());
         letter.parts.push(Part::Digest(held[letter.to], Default::default()));
         // Each of these is answered with a claim, and the fattest that there is will be its own.
         let me = turn.forger.me;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use skidline_sync::wire::{Ballot, Certificate, JoinRequest, Message, Part, Ruling, Signed, Vote};
-use skidline_sync::{Bytes, Frame, MAX_DATAGRAM, MAX_SEATS, Seat, Seats, Time, Wake};
+use skidline_sync::{Bytes, Frame, MAX_DATAGRAM, Seat, Seats, Time, Wake};
 
 use super::{Cheat, Letter, Turn, claims, gossip};
 use crate::network::Lane;
@@ -36,15 +36,16 @@ impl Flood {
     }
 
     /// It begins like a datagram of some seat, so that its tag has to be checked.
-    fn junk(&mut self) -> Vec<u8> {
+    fn junk(&mut self, seats: Seats) -> Vec<u8> {
         let mut junk = vec![0; self.dice.random_range(1..=MAX_DATAGRAM)];
         self.dice.fill(&mut junk[..]);
-        junk[0] %= MAX_SEATS as u8;
+        junk[0] %= seats.len() as u8;
         junk
     }
 
     fn bad_signature(&mut self, turn: &Turn) -> Part {
-        let seat = Seat::new(self.dice.random_range(0..MAX_SEATS)).unwrap_or(turn.forger.me);
+        let seat =
+            Seat::new(self.dice.random_range(0..turn.forger.all().len())).unwrap_or(turn.forger.me);
         let mut signature = self.bytes::<64>();
         // A scalar in range, or the check would be over before it cost anything.
         signature.0[63] &= 0x0f;
@@ -69,7 +70,7 @@ impl Flood {
     fn letter(&mut self, turn: &Turn, to: Seat) -> Letter {
         let mut letter = Letter { lane: Lane::Bypass, ..Letter::new(to, Vec::new()) };
         match self.dice.random_range(0..3) {
-            0 => letter.raw = Some(self.junk()),
+            0 => letter.raw = Some(self.junk(turn.forger.all())),
             1 => letter.replay = true,
             _ => letter.parts = (0..SIGNATURES_EACH).map(|_| self.bad_signature(turn)).collect(),
         }

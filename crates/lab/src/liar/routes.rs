@@ -1,7 +1,7 @@
 //! `junk_links`, `false_links` and `black_hole`: misleading peers about which way inputs will come.
 
 use skidline_sync::wire::{FIRST_FRAME, Held, Part};
-use skidline_sync::{Frame, PerSeat, Seat, Seats};
+use skidline_sync::{Frame, PerSeat, Seat};
 
 use super::forger::author;
 use super::{Cheat, Letter, Turn, claims};
@@ -76,7 +76,7 @@ impl Cheat for BlackHole {
                 let (truth, boast) = (report.held, report.held.of(me) + BOAST);
                 let known = |seat| seat == me || seat == letter.to;
                 let held = PerSeat::from_fn(|it| if known(it) { truth.of(it) } else { boast });
-                (report.held, report.heard) = (Held::new(&held), Seats::ALL);
+                (report.held, report.heard) = (Held::new(&held), turn.forger.all());
                 true
             }
             Part::Gossip(message) => author(message) == Some(me),

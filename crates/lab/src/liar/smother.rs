@@ -9,7 +9,7 @@ use std::time::Duration;
 use skidline_sync::wire::{
     Cell, Claim, Held, JoinRequest, Mark, Message, Need, Part, Redundancy, Term,
 };
-use skidline_sync::{Bytes, FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
+use skidline_sync::{Bytes, FRAMES_PER_SECOND, Frame, PerSeat, Seat};
 
 use super::beg::Beg;
 use super::{Cheat, Letter, Timer, Turn, claims, gossip};
@@ -39,7 +39,11 @@ impl Pad {
         if frame < self.at - BEFORE {
             return Cell { value: 0, mark };
         }
-        let some = if frame.0 % 2 == 0 { Seats::ALL } else { Seats::ALL.without(turn.forger.me) };
+        let some = if frame.0 % 2 == 0 {
+            turn.forger.all()
+        } else {
+            turn.forger.all().without(turn.forger.me)
+        };
         (mark.lacked, mark.blamed, mark.unheard, mark.expired) = (some, some, some, some);
         (mark.state, mark.deadlines.0) =
             (Bytes::of(&frame.0.to_le_bytes()), Bytes::of(&frame.0.to_be_bytes()));
@@ -146,7 +150,7 @@ impl Cheat for Siphon {
                 held[me] = self.0 - BEFORE;
                 report.held = Held::new(&held);
                 report.terms.set(me, Some(1));
-                (report.relays.needed, report.unanchored) = (Seats::ALL, Seats::ALL);
+                (report.relays.needed, report.unanchored) = (turn.forger.all(), turn.forger.all());
                 report.redundancy = Redundancy::Double;
                 turn.attempt();
             }

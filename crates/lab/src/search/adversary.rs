@@ -10,7 +10,7 @@ mod scenes;
 
 use std::collections::BTreeMap;
 
-use skidline_sync::MAX_SEATS;
+use skidline_sync::USUAL_SEATS;
 
 use super::draw::Draw;
 use crate::plan::Plan;
@@ -68,10 +68,15 @@ impl Search {
     pub fn usual_bases(liars: usize, seats: Option<usize>) -> Vec<Scenario> {
         let metro = include_str!("../../../../scenarios/metro.toml");
         let world = include_str!("../../../../scenarios/world.toml");
-        let sizes = (2 * liars + 1..=MAX_SEATS).filter(|&size| seats.is_none_or(|it| it == size));
+        let most = seats.unwrap_or(USUAL_SEATS);
+        let sizes = (2 * liars + 1..=most).filter(|&size| seats.is_none_or(|it| it == size));
         let base = |text: &str, size: usize| {
-            let scenario = Scenario::parse(text).expect("the project's scenarios are valid");
-            let weight = if size == MAX_SEATS { MAX_SEATS - 2 * liars - 1 } else { 1 } as f64;
+            let mut scenario = Scenario::parse(text).expect("the project's scenarios are valid");
+            if size > scenario.players {
+                let regions = scenario.network.region.iter().copied().cycle();
+                (scenario.network.region, scenario.players) = (regions.take(size).collect(), size);
+            }
+            let weight = if size == USUAL_SEATS { USUAL_SEATS - 2 * liars - 1 } else { 1 } as f64;
             Scenario { weight, seconds: 8.0, ..scenario }.among(size, Seed(size as u64))
         };
         sizes.flat_map(|size| [base(metro, size), base(world, size)]).collect()

@@ -1,6 +1,6 @@
 //! Races with no faults on drawn networks, to measure smoothness where nothing was tuned.
 
-use skidline_sync::{MAX_SEATS, Seats};
+use skidline_sync::{Seats, USUAL_SEATS};
 
 use super::draw::Draw;
 use crate::plan::Plan;
@@ -13,13 +13,13 @@ pub fn calm(run_seed: Seed, index: usize, wireless: usize) -> Plan {
     let seed = run_seed.of_race(index);
     let draw = &mut Draw::new(seed);
     let (side_ms, jitter_ms) = (draw.between(15.0, 80.0), draw.between(2.0, 20.0).round());
-    let homes = [(); MAX_SEATS].map(|()| [(); 2].map(|()| draw.between(0.0, side_ms)));
+    let homes = [(); USUAL_SEATS].map(|()| [(); 2].map(|()| draw.between(0.0, side_ms)));
     let mut delay = |from: [f64; 2], to: [f64; 2]| {
         let straight = (from[0] - to[0]).hypot(from[1] - to[1]);
         (4.0 + straight * draw.between(1.0, 1.3)).min(133.0 - jitter_ms).round()
     };
     let network = NetworkSpec {
-        region: (0..MAX_SEATS).collect(),
+        region: (0..USUAL_SEATS).collect(),
         delay_ms: homes.map(|from| homes.map(|to| delay(from, to)).into()).into(),
         jitter_ms,
         jitter_hold_ms: draw.sometimes(0.5, 200.0).round(),
@@ -30,8 +30,8 @@ pub fn calm(run_seed: Seed, index: usize, wireless: usize) -> Plan {
         ..NetworkSpec::default()
     };
     let count = draw.count(wireless.min(1), wireless);
-    let poor = draw.seats(Seats::ALL, count);
-    let seats = Seats::ALL.iter().map(|seat| {
+    let poor = draw.seats(Seats::USUAL, count);
+    let seats = Seats::USUAL.iter().map(|seat| {
         let mut spec = SeatSpec::plain(seat);
         spec.clock_ppm = draw.between(-200.0, 200.0).round();
         spec.display_hz = draw.chance(0.3).then(|| draw.one_of(&[59.94, 120.0, 144.0]));

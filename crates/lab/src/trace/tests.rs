@@ -30,7 +30,7 @@ fn every_event_is_written_as_documented_and_read_back() {
     assert_eq!(lines[4], Line { t: 5, entry: Entry::Checkpoint(certified) });
 
     let mut written = Vec::new();
-    lines.iter().for_each(|line| line.encode(&mut written));
+    lines.iter().for_each(|line| line.encode(8, &mut written));
     assert_eq!(String::from_utf8(written).unwrap(), text);
 }
 

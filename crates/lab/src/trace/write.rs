@@ -5,7 +5,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use serde::Serialize;
-use skidline_sync::{Certified, Frame, Hash};
+use skidline_sync::{Certified, Frame, Hash, USUAL_SEATS};
 
 use super::{End, Entry, Inputs, Line};
 
@@ -19,6 +19,8 @@ const BUFFER: usize = 8192;
 pub struct Writer<W: Write> {
     out: W,
     waiting: Vec<u8>,
+    /// How many seats the race has.
+    pub seats: usize,
 }
 
 /// Opens or creates a trace to add to, closing the torn line that a killed process may have left.
@@ -37,12 +39,12 @@ pub fn open_to_append(path: &Path) -> io::Result<File> {
 
 impl<W: Write> Writer<W> {
     pub fn new(out: W) -> Writer<W> {
-        Writer { out, waiting: Vec::with_capacity(BUFFER + 256) }
+        Writer { out, waiting: Vec::with_capacity(BUFFER + 256), seats: USUAL_SEATS }
     }
 
     /// Adds one line.
     pub fn write(&mut self, line: &Line) -> io::Result<()> {
-        line.encode(&mut self.waiting);
+        line.encode(self.seats, &mut self.waiting);
         let common = matches!(
             line.entry,
             Entry::Input { .. }
@@ -75,8 +77,8 @@ impl<W: Write> Drop for Writer<W> {
 }
 
 impl Line {
-    /// Appends the line's JSON and a newline to `out`.
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    /// Appends the line's JSON and a newline to `out`, for a race of so many `seats`.
+    pub fn encode(&self, seats: usize, out: &mut Vec<u8>) {
         let mut json = Json(out);
         json.raw("{\"t\":").value(&self.t);
         match &self.entry {
@@ -91,7 +93,7 @@ impl Line {
                 json.ev("wait").frame(*frame).field("seats", &Vec::from_iter(*seats))
             }
             Entry::Settle { frame, inputs, hash } => {
-                json.ev("settle").frame(*frame).inputs(inputs).hash(hash)
+                json.ev("settle").frame(*frame).inputs(inputs, seats).hash(hash)
             }
             Entry::Checkpoint(certified) => json.ev("checkpoint").certified(certified),
             Entry::Ruling(ruling) => json
@@ -126,12 +128,12 @@ impl Json<'_> {
         self
     }
 
-    fn value(&mut self, value: &impl Serialize) -> &mut Self {
+    fn value(&mut self, value: &(impl Serialize + ?Sized)) -> &mut Self {
         serde_json::to_writer(&mut *self.0, value).expect("plain values, written to memory");
         self
     }
 
-    fn field(&mut self, name: &str, value: &impl Serialize) -> &mut Self {
+    fn field(&mut self, name: &str, value: &(impl Serialize + ?Sized)) -> &mut Self {
         self.raw(",\"").raw(name).raw("\":").value(value)
     }
 
@@ -147,8 +149,8 @@ impl Json<'_> {
         self.field("frame", &frame)
     }
 
-    fn inputs(&mut self, inputs: &Inputs) -> &mut Self {
-        self.field("inputs", &inputs.0.map(|input| input.map(u8::from)))
+    fn inputs(&mut self, inputs: &Inputs, seats: usize) -> &mut Self {
+        self.field("inputs", &inputs.0.map(|input| input.map(u8::from))[..seats.max(USUAL_SEATS)])
     }
 
     fn hash(&mut self, hash: &Hash) -> &mut Self {

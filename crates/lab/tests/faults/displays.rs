@@ -21,7 +21,7 @@ fn hitch(seconds: u32, more: &str) -> Plan {
 fn a_game_that_hitches_across_a_checkpoint_stalls_nobody_and_loses_no_input() {
     for (hz, for_s) in [(0.0, 0.3), (60.0, 0.3), (144.0, 0.3), (60.0, 1.0)] {
         let race = on_display(hitch(8, &format!("for_s = {for_s}")), hz, false);
-        race.untouched(Seats::ALL);
+        race.untouched(Seats::USUAL);
         assert!(race.freeze() < Duration::from_millis(25), "{:?}", race.freeze());
         assert_eq!(race.report.stall_caveat(), None);
     }

@@ -64,6 +64,6 @@ fn peers_that_stay_divergent_are_removed_by_the_third_checkpoint() {
 #[test]
 fn with_no_quorum_for_any_state_nobody_is_removed_and_there_is_no_result() {
     let race = race(8, "{ at_s = 1, kind = 'diverge', seats = [0, 2, 4, 6] }");
-    assert_eq!(race.ended(Outcome::NoQuorum), Seats::ALL);
+    assert_eq!(race.ended(Outcome::NoQuorum), Seats::USUAL);
     assert!((0..8).all(|index| !race.changes(1, index).contains(&Change::Remove)));
 }

@@ -30,7 +30,7 @@ fn a_dropped_input_costs_no_snapshot_and_no_suspension() {
     for seed in 1..=5 {
         let race = Race::run(&gaps(&[3], seed));
         race.all_raced_on();
-        race.untouched(Seats::ALL.without(seat(3)));
+        race.untouched(Seats::USUAL.without(seat(3)));
         assert!(race.drops(3, 3).len() >= 4, "each gap must have cost an input");
         assert_eq!((race.loads(3), race.changes(0, 3)), (vec![], vec![]));
     }
@@ -73,7 +73,7 @@ fn no_bystander_loses_an_input_while_one_seat_or_two_spike() {
         let race = Race::run(&metro(20, &format!("seat = [{tables}]"), seed));
         assert!(spiking.iter().any(|&index| !race.drops(7, index).is_empty()));
         assert_eq!(race.removed(), Seats::NONE);
-        race.untouched(Seats::ALL - seats(spiking));
+        race.untouched(Seats::USUAL - seats(spiking));
     }
 }
 
@@ -84,7 +84,7 @@ fn no_bystander_loses_an_input_when_two_lines_fail_at_the_same_moment() {
     {
         let race = Race::run(&gaps(&failing, seed));
         assert_eq!(race.removed(), Seats::NONE);
-        race.untouched(Seats::ALL - seats(&failing));
+        race.untouched(Seats::USUAL - seats(&failing));
     }
 }
 

@@ -18,7 +18,7 @@ fn a_full_queue_hurts_only_its_owner(name: &str) {
     for plan in plans(name, 5) {
         let race = Race::run(&plan);
         race.all_raced_on();
-        race.untouched(Seats::ALL.without(seat(POOR)));
+        race.untouched(Seats::USUAL.without(seat(POOR)));
         assert!(race.freeze() <= Duration::from_millis(700), "{:?}", race.freeze());
 
         let counted = race.find(POOR, |entry| match entry {
@@ -79,7 +79,7 @@ fn lost_disks_and_late_starters_do_not_run_the_race_again() {
 fn restarts_in_turn_end_with_a_result(name: &str) {
     for plan in plans(name, 10) {
         let race = Race::run(&plan);
-        assert_eq!((race.ended(Outcome::Finished), race.removed()), (Seats::ALL, Seats::NONE));
+        assert_eq!((race.ended(Outcome::Finished), race.removed()), (Seats::USUAL, Seats::NONE));
     }
 }
 
@@ -113,7 +113,7 @@ fn a_laptop_that_falls_far_behind_jumps_to_newer_snapshots() {
 
 fn keeps_its_seat(plan: &Plan) -> Race {
     let race = Race::run(plan);
-    assert_eq!((race.ended(Outcome::Finished), race.removed()), (Seats::ALL, Seats::NONE));
-    race.untouched(Seats::ALL.without(seat(POOR)));
+    assert_eq!((race.ended(Outcome::Finished), race.removed()), (Seats::USUAL, Seats::NONE));
+    race.untouched(Seats::USUAL.without(seat(POOR)));
     race
 }

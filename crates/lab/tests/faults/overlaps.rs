@@ -45,7 +45,7 @@ fn a_fault_hits_the_peer_that_is_rejoining_or_those_it_relies_on() {
 fn peers_held_up_at_the_finish_still_get_the_result() {
     for fault in BRIEF {
         let race = race(3, &format!("{{ at_finish = true, seats = [2, 4, 7], {fault} }}"));
-        assert_eq!((race.ended(Outcome::Finished), race.removed()), (Seats::ALL, Seats::NONE));
+        assert_eq!((race.ended(Outcome::Finished), race.removed()), (Seats::USUAL, Seats::NONE));
     }
 }
 

@@ -34,7 +34,7 @@ fn an_even_split_waits_and_resumes_when_it_heals() {
 #[test]
 fn an_even_split_that_never_heals_gives_no_result() {
     let race = race(6, "{ at_s = 2, kind = 'cut', seats = [0, 1, 6, 7] }");
-    assert_eq!(race.ended(Outcome::NoQuorum), Seats::ALL);
+    assert_eq!(race.ended(Outcome::NoQuorum), Seats::USUAL);
     assert!(race.record.results.present().is_empty());
 }
 

@@ -32,6 +32,6 @@ fn seats_that_have_all_moved_come_to_hear_each_other() {
         }
         Passage::Pass
     });
-    assert_eq!(race.ended(Outcome::Finished), Seats::ALL);
-    assert!(seats(&[1, 3, 6]).iter().all(|seat| heard[seat] == Seats::ALL), "{heard:?}");
+    assert_eq!(race.ended(Outcome::Finished), Seats::USUAL);
+    assert!(seats(&[1, 3, 6]).iter().all(|seat| heard[seat] == Seats::USUAL), "{heard:?}");
 }

@@ -134,7 +134,7 @@ impl Race {
     }
 
     pub fn ended(&self, outcome: Outcome) -> Seats {
-        Seats::ALL.filter(|seat| self.end(seat.index()).is_some_and(|end| end.1 == outcome))
+        Seats::USUAL.filter(|seat| self.end(seat.index()).is_some_and(|end| end.1 == outcome))
     }
 
     pub fn removed(&self) -> Seats {
@@ -162,11 +162,11 @@ impl Race {
 
     /// Demands that all eight finished, with every input counting in the last frame.
     pub fn all_raced_on(&self) {
-        assert_eq!((self.ended(Outcome::Finished), self.removed()), (Seats::ALL, Seats::NONE));
+        assert_eq!((self.ended(Outcome::Finished), self.removed()), (Seats::USUAL, Seats::NONE));
         let counted = self.find(0, |entry| match entry {
             Entry::Settle { inputs, .. } => Some(inputs.present()),
             _ => None,
         });
-        assert_eq!(counted.last().unwrap().1, Seats::ALL);
+        assert_eq!(counted.last().unwrap().1, Seats::USUAL);
     }
 }

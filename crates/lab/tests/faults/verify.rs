@@ -95,7 +95,8 @@ fn another_races_roster_proves_nothing() {
     let other_players = Plan::new(plan.scenario.clone(), Seed(2)).roster;
     let lives = skidline_sync::PerSeat::from_fn(|seat| plan.life(seat, 0));
     let rematch =
-        Roster::new("rematch", &plan.keys.0.each_ref().map(|key| key.public()), &lives.0).unwrap();
+        Roster::new("rematch", &plan.keys.0.each_ref().map(|key| key.public())[..8], &lives.0[..8])
+            .unwrap();
     for roster in [other_players, rematch] {
         assert_eq!(rejection(&result.to_string(), &roster), Some(InvalidResult::UnprovedRuling(0)));
     }

@@ -69,7 +69,7 @@ fn a_false_delay_gives_no_rival_one() {
         let race = Race::run(network, 12, 1, &[&lie("false_delay", gang, "at_s = 1")]);
         race.assert_finished_by_all_honest();
         race.assert_no_honest_seat(skidline_sync::Change::Suspend);
-        for seat in skidline_sync::Seats::ALL - race.liars() {
+        for seat in skidline_sync::Seats::USUAL - race.liars() {
             assert!(!race.entries(seat).any(|it| matches!(it, Entry::Delay { .. })), "seat {seat}");
         }
     }

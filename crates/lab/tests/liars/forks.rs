@@ -13,7 +13,7 @@ use crate::race::{ALONE, FAR, GANGS, NEAR, Race, lie, removed_by};
 fn assert_only_the_forker_pays(race: &Race) {
     assert!(race.liars().contains(race.cheater().expect("void")));
     race.assert_one_result_at_all_honest();
-    for seat in Seats::ALL - race.liars() {
+    for seat in Seats::USUAL - race.liars() {
         assert_eq!(race.loads(seat), [], "seat {seat}");
     }
 }

@@ -61,7 +61,7 @@ fn double_votes_split_nothing() {
 fn a_forged_result_is_not_the_one_signed() {
     for race in harmless("bad_result") {
         let truth = race.true_ranking();
-        let forgery = Vec::from_iter(race.liars().iter().chain(Seats::ALL - race.liars()));
+        let forgery = Vec::from_iter(race.liars().iter().chain(Seats::USUAL - race.liars()));
         assert_ne!(truth, forgery, "the forgery would be true");
         assert_eq!(race.ranking(), truth);
     }
@@ -290,7 +290,7 @@ fn a_certificate_that_comes_three_checkpoints_late_causes_no_repair() {
     assert!(
         race.entries(seat(0)).any(|it| matches!(it, Entry::Checkpoint(it) if it.frame.0 == 120))
     );
-    assert!(Seats::ALL.iter().all(|seat| race.loads(seat).is_empty()));
+    assert!(Seats::USUAL.iter().all(|seat| race.loads(seat).is_empty()));
 }
 
 #[test]

@@ -195,7 +195,7 @@ impl Race {
     }
 
     pub fn liars(&self) -> Seats {
-        Seats::ALL - self.plan.scenario.honest()
+        Seats::USUAL - self.plan.scenario.honest()
     }
 
     pub fn entries(&self, seat: Seat) -> impl Iterator<Item = &Entry> {
@@ -266,7 +266,7 @@ impl Race {
 
     pub fn assert_one_result_at_all_honest(&self) {
         self.assert_no_honest_seat(Change::Remove);
-        for seat in Seats::ALL - self.liars() {
+        for seat in Seats::USUAL - self.liars() {
             let file = self.record.results[seat].as_ref().expect("a result at each honest seat");
             let statement = RaceResult::from_json(file).unwrap().verify(&self.plan.roster);
             assert_eq!(statement.ok(), self.report.statement, "seat {seat}");

@@ -135,7 +135,7 @@ fn rerun(it: Setting, rename: fn(&str) -> String) -> (Plan, Script) {
     let (name, keys) = (rename(plan.roster.race()), plan.keys.0.each_ref().map(SecretKey::public));
     let lives =
         PerSeat::from_fn(|seat| plan.life(seat, 9 * usize::from(name == plan.roster.race())));
-    let roster = Roster::new(name, &keys, &lives.0).unwrap();
+    let roster = Roster::new(name, &keys[..8], &lives.0[..8]).unwrap();
     let (_, script) = overhear(&Plan { lives: Seed(0), roster, ..plan.clone() }, seat(6));
     (plan, script)
 }

@@ -12,7 +12,7 @@ fn player(number: u8, has_ticket: bool) -> Player {
 /// A room of people who have tickets or not, the host first, just after the host has said to start.
 fn started(people: &[bool]) -> Room {
     let secret = Secret::draw();
-    let mut room = Room::new(secret, player(0, people[0]), MAX_SEATS, 60, None);
+    let mut room = Room::new(secret, player(0, people[0]), USUAL_SEATS, 60, None);
     for (number, &has_ticket) in people.iter().enumerate().skip(1) {
         let hello = Hello::new(&secret, player(number as u8, has_ticket), 0);
         let door = if has_ticket { Door::Ticket(number) } else { Door::Link(hello.player.key) };
@@ -43,7 +43,7 @@ fn a_browser_hosts_a_race_of_those_who_came_but_not_of_itself_alone() {
 #[test]
 fn a_hello_that_the_introducer_has_read_gets_no_other_key_in() {
     let secret = Secret::draw();
-    let mut room = Room::new(secret, player(0, false), MAX_SEATS, 60, None);
+    let mut room = Room::new(secret, player(0, false), USUAL_SEATS, 60, None);
     let overheard = postcard::to_stdvec(&Hello::new(&secret, player(1, false), 0)).unwrap();
     let refused = Some(Notice::Refused(Refusal::WrongTicket));
     assert_eq!(room.read(player(2, false).key, &overheard), refused);
@@ -54,7 +54,7 @@ fn a_hello_that_the_introducer_has_read_gets_no_other_key_in() {
 #[test]
 fn another_version_is_told_both() {
     let secret = Secret::draw();
-    let mut room = Room::new(secret, player(0, true), MAX_SEATS, 60, None);
+    let mut room = Room::new(secret, player(0, true), USUAL_SEATS, 60, None);
     for version in ["karts 0", "karts 0.1.0 with protocol 3"].map(String::from) {
         let hello = Hello { version, ..Hello::new(&secret, player(1, true), 0) };
         let refusal = Refusal::OtherVersion(super::version());
@@ -75,7 +75,7 @@ fn a_link_is_read_back_whole_or_not_at_all() {
 #[test]
 fn a_guest_who_would_end_the_race_for_all_is_refused() {
     let secret = Secret::draw();
-    let mut room = Room::new(secret, player(0, true), MAX_SEATS, 60, None);
+    let mut room = Room::new(secret, player(0, true), USUAL_SEATS, 60, None);
     let small_order = Bytes(std::array::from_fn(|at| u8::from(at == 0)));
     for guest in [Player { key: small_order, ..player(1, true) }, player(0, true), player(1, false)]
     {
@@ -178,7 +178,7 @@ fn one_who_hides_and_one_who_comes_by_the_link_are_never_in_one_race() {
     for hider_is_first in [true, false] {
         let (secret, mut hider) = (Secret::draw(), player(1, true));
         hider.hide();
-        let mut room = Room::new(secret, player(0, true), MAX_SEATS, 60, None);
+        let mut room = Room::new(secret, player(0, true), USUAL_SEATS, 60, None);
         let mut guests =
             [(player(2, false), Door::Link(player(2, false).key)), (hider, Door::Ticket(1))];
         guests.rotate_left(hider_is_first.into());
@@ -202,7 +202,7 @@ fn a_host_that_is_left_alone_deals_no_card() {
 #[test]
 fn a_guest_who_left_while_the_host_had_no_introducer_is_seen_out() {
     let secret = Secret::draw();
-    let mut room = Room::new(secret, player(0, true), MAX_SEATS, 60, None);
+    let mut room = Room::new(secret, player(0, true), USUAL_SEATS, 60, None);
     let says_hello = |room: &mut Room, number| {
         let hello = Hello::new(&secret, player(number, false), 0);
         assert_eq!(room.read(hello.player.key, &postcard::to_stdvec(&hello).unwrap()), None);
@@ -228,7 +228,7 @@ fn a_guest_who_left_while_the_host_had_no_introducer_is_seen_out() {
 /// Whether a guest by the link is in after each roll call. It says hello before those that are marked.
 fn is_in_after<const N: usize>(calls: [(u64, Option<u64>, bool); N]) -> [bool; N] {
     let secret = Secret::draw();
-    let mut room = Room::new(secret, player(0, true), MAX_SEATS, 60, None);
+    let mut room = Room::new(secret, player(0, true), USUAL_SEATS, 60, None);
     room.call_the_roll(Some(0), Time(0));
     calls.map(|(second, introduction, says_hello)| {
         if says_hello {

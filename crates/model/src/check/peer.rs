@@ -161,7 +161,7 @@ impl Peer {
     /// Decides what it can, up to `limit`.
     pub fn attend(&mut self, streams: &Streams, limit: Frame) {
         self.consult(streams, |history, at_hand| history.advance(at_hand, limit));
-        for seat in Seats::ALL {
+        for seat in Seats::USUAL {
             self.counted[seat] = self.counted[seat].max(self.history.roll().last_counted(seat).0);
         }
     }

@@ -108,17 +108,20 @@ impl Dice {
 
     fn deadlines(&mut self, some: i32) -> Deadlines {
         let mut deadlines = Deadlines::default();
-        Seats::ALL.filter(|_| self.rng.u32(..4) == 0).iter().for_each(|it| deadlines.set(it, some));
+        Seats::USUAL
+            .filter(|_| self.rng.u32(..4) == 0)
+            .iter()
+            .for_each(|it| deadlines.set(it, some));
         deadlines
     }
 
     fn lie(&mut self, world: &World) -> Mark {
         let long = self.rng.i32(SOON..=Deadlines::LONGEST);
-        let mut some = || Seats::ALL.filter(|_| self.rng.bool());
+        let mut some = || Seats::USUAL.filter(|_| self.rng.bool());
         let (lacked, blamed, unheard, vouched) = (some(), some(), some(), some());
         let expired = some();
         let term = |seat| self.rng.u8(..=world.lineup.latest(seat).unwrap_or(0));
-        let terms = PerSeat::from_fn(term);
+        let terms = PerSeat::usual(term);
         let ready = Terms::from_fn(|seat| vouched.contains(seat).then_some(terms[seat]));
         let stance = if self.rng.u32(..40) == 0 { Stance::Leaving } else { Stance::Racing };
         let (deadlines, state) = (self.deadlines(long), Bytes([self.rng.u8(..); 4]));

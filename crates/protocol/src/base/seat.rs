@@ -7,11 +7,11 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The most seats a race can have.
-pub const MAX_SEATS: usize = 8;
+pub const MAX_SEATS: usize = 12;
 
 /// The seats that every encoding has room for. Up to this, [`MAX_SEATS`] can rise with no change to what is signed or sent.
 pub const WIRE_SEATS: usize = 16;
-/// The seats that are always written out. The others take room only in a race that has them.
+/// The seats of the usual race. Those past them take room on the wire only in a race that has them.
 pub const USUAL_SEATS: usize = 8;
 
 const _: () = assert!(USUAL_SEATS <= MAX_SEATS && MAX_SEATS <= WIRE_SEATS);
@@ -64,6 +64,8 @@ impl Seats {
     pub const NONE: Seats = Seats(0);
     /// Every seat a race can have.
     pub const ALL: Seats = Seats(u16::MAX >> (WIRE_SEATS - MAX_SEATS));
+    /// The [usual](USUAL_SEATS) eight.
+    pub const USUAL: Seats = Seats(u16::MAX >> (WIRE_SEATS - USUAL_SEATS));
 
     /// Seats `0..count`.
     pub fn first(count: usize) -> Seats {
@@ -207,6 +209,21 @@ impl<T> PerSeat<T> {
     /// Each seat with its value.
     pub fn iter(&self) -> impl Iterator<Item = (Seat, &T)> {
         self.0.iter().enumerate().map(|(index, value)| (Seat(index as u8), value))
+    }
+}
+
+impl<T: Default> PerSeat<T> {
+    /// Makes the values of the [usual](Seats::USUAL) seats, and leaves the rest at their default.
+    pub fn usual(make: impl FnMut(Seat) -> T) -> PerSeat<T> {
+        Seats::USUAL.iter().map(make).collect()
+    }
+}
+
+/// In seat order. Seats past the end have the default, and values past the last seat are left unread.
+impl<T: Default> FromIterator<T> for PerSeat<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(values: I) -> PerSeat<T> {
+        let mut values = values.into_iter().fuse();
+        PerSeat::from_fn(|_| values.next().unwrap_or_default())
     }
 }
 

@@ -128,12 +128,10 @@ fn a_tally_is_backed_only_by_one_of_the_last_two_certificates() {
         tallies.each_ref().map(|tally| checkpoints.backs(tally, &field.log))
     });
     assert_eq!(backed, [[true, true, false], [false, true, true], [false, false, true]]);
-    assert!(
-        !checkpoints.backs(
-            &Checkpoint { charged: PerSeat([1; _]), ..checkpoint(360, 1) }.tally(),
-            &field.log
-        )
-    );
+    assert!(!checkpoints.backs(
+        &Checkpoint { charged: PerSeat::usual(|_| 1), ..checkpoint(360, 1) }.tally(),
+        &field.log
+    ));
     assert!(!checkpoints.backs(&checkpoint(360, 2).tally(), &field.log));
 }
 

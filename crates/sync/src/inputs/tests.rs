@@ -135,13 +135,13 @@ fn a_proof_of_the_two_bulkiest_claims_fits_a_packet() {
 
 #[test]
 fn a_deadline_is_the_shortest_that_is_long_enough_and_leaves_the_others_alone() {
-    for (of, frames) in Seats::ALL.iter().flat_map(|of| (-1..40).map(move |it| (of, it))) {
+    for (of, frames) in Seats::USUAL.iter().flat_map(|of| (-1..40).map(move |it| (of, it))) {
         let mut deadlines = Deadlines::default();
         deadlines.set(of, 99);
         deadlines.set(of, frames);
         assert!((frames.min(Deadlines::LONGEST)..=Deadlines::LONGEST).contains(&deadlines.of(of)));
         assert!(!matches!(frames, 0 | 2..=12) || deadlines.of(of) == frames);
-        assert!(Seats::ALL.without(of).iter().all(|other| deadlines.of(other) == 2));
+        assert!(Seats::USUAL.without(of).iter().all(|other| deadlines.of(other) == 2));
     }
 }
 
@@ -220,7 +220,7 @@ fn a_seat_with_no_term_is_reported_as_one_whose_stream_is_about_to_begin() {
 fn a_load_forgets_older_inputs_only_if_some_stream_falls_short_of_it() {
     let forgets = |frame| {
         let mut streams = super::Streams::default();
-        for seat in Seats::ALL {
+        for seat in Seats::USUAL {
             streams.open(seat);
             streams.follow(seat, 0, Frame(100));
         }

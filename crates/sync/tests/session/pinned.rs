@@ -35,7 +35,7 @@ fn mark(stance: Stance) -> Mark {
 
 fn checkpoint() -> Checkpoint {
     let outline = Outline { bytes: 3, state_bytes: 4, top: Bytes([5; _]) };
-    let (standings, charged) = ([0, 1, 2, 3, 4, 5, 6, 8].map(Seat::new), PerSeat([6; _]));
+    let (standings, charged) = (PerSeat::from_iter((0..7).map(Seat::new)).0, PerSeat::usual(|_| 6));
     let (frame, state, inputs) = (Frame(120), Bytes([1; _]), Bytes([2; _]));
     Checkpoint { frame, state, inputs, outline, standings, charged }
 }
@@ -48,7 +48,7 @@ fn rulings(request: Signed<JoinRequest>) -> Vec<Ruling> {
         decisions.map(|(change, why)| Decision { seat: seat(7), change, frame: Frame(8), why });
     let (frame, hash, ranking) = (Frame(9), Bytes([3; _]), vec![seat(1), seat(0)]);
     let tally = Tally {
-        charged: PerSeat([4; _]),
+        charged: PerSeat::usual(|_| 4),
         standings: Some(Standings { frame: Frame(5), hash: Bytes([6; _]), ranking: vec![seat(7)] }),
         tied: seat(3).into(),
         payload: vec![3],
@@ -56,7 +56,7 @@ fn rulings(request: Signed<JoinRequest>) -> Vec<Ruling> {
     };
     vec![
         Ruling::Start {
-            lives: PerSeat([Some(Bytes([1; _])); _]),
+            lives: PerSeat::usual(|_| Some(Bytes([1)); _]),
             setup: Bytes([2; _]),
             teams: vec![1, 2],
         },
@@ -92,7 +92,7 @@ fn report(need: Need, redundancy: Redundancy) -> Report {
         relays: Relays { needed, standby },
         unanchored,
         heard,
-        held: Held::new(&PerSeat::from_fn(|seat| Frame(20 + seat.index() as i32))),
+        held: Held::new(&PerSeat::usual(|seat| Frame(20 + seat.index() as i32))).among(Seats::USUAL),
         terms: terms(),
     }
 }
@@ -180,9 +180,9 @@ fn parts(context: &mut SigningContext) -> Vec<Part> {
 
 /// The roll as a snapshot holds it, and its digest, after one frame.
 fn roll() -> Roll {
-    let mut roll = Roll::new(Seats::ALL, Seats::first(7));
+    let mut roll = Roll::new(Seats::USUAL, Seats::first(7));
     let cell = |seat: Seat| Cell { value: seat.index() as u64, mark: mark(Stance::Racing) };
-    let cells = PerSeat::from_fn(|seat| (seat.index() < 6).then(|| cell(seat)));
+    let cells = PerSeat::usual(|seat| (seat.index() < 6).then(|| cell(seat)));
     roll.step(&cells, Rules::new(120, 10_000), &mut Vec::new());
     roll
 }
@@ -209,6 +209,12 @@ fn nothing_that_is_sent_or_signed_changes_within_a_version() {
         packet.push(&Part::Extra);
         lines.push(packet.authenticate_with(&header, is_short, &link).into());
     }
+    // The seats past the usual ones.
+    let mut mark = Mark { lacked: Seats::first(10), ..Mark::default() };
+    mark.ready.set(seat(9), Some(1));
+    let held = Held::new(&PerSeat::from_fn(|it| Frame(20 - it.index() as i32))).among(Seats::first(11));
+    let wide = Part::Report(Report { held, heard: Seats::first(9), terms: mark.ready, ..Report::default() });
+    lines.extend([encode(&mark), encode(&wide), wide.packed()]);
     lines.dedup();
     let now = String::from_iter(lines.iter().map(|line| hex::encode(line) + "\n"));
     let file = format!("../../fixtures/protocol-{PROTOCOL_VERSION}/wire.txt");

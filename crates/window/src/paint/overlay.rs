@@ -1,5 +1,7 @@
 //! What is laid over the middle of the screen: the lobby, the countdown, waits and the result.
 
+use skidline_sync::USUAL_SEATS;
+
 use super::canvas::{Canvas, Type};
 use super::{
     BANNER, CYAN, GOLD, GREEN, GREY, HEIGHT, INK, RED, WHITE, WIDTH, absence, livery, ordinal,
@@ -70,17 +72,21 @@ fn result(canvas: &mut Canvas, scene: &Scene, verdict: &Verdict) {
         &title,
         Type::centred(76, if place == Some(0) { GOLD } else { WHITE }),
     );
+    // Over eight go in two columns.
+    let columns = verdict.ranking.len().div_ceil(USUAL_SEATS).max(1);
+    let rows = verdict.ranking.len().div_ceil(columns);
     for (index, &seat) in verdict.ranking.iter().enumerate() {
-        let (y, own) = (128.0 + index as f32 * 39.0, seat == scene.seat);
-        canvas.plate((MIDDLE - 200.0, y), (40.0, 34.0), livery(seat));
-        canvas.plate((MIDDLE - 156.0, y), (356.0, 34.0), WHITE.faded(if own { 0.28 } else { 0.1 }));
-        canvas.text((MIDDLE - 181.0, y + 26.0), &(index + 1).to_string(), Type::centred(26, WHITE));
+        let x = MIDDLE + 420.0 * ((index / rows) as f32 - (columns - 1) as f32 / 2.0);
+        let (y, own) = (128.0 + (index % rows) as f32 * 39.0, seat == scene.seat);
+        canvas.plate((x - 200.0, y), (40.0, 34.0), livery(seat));
+        canvas.plate((x - 156.0, y), (356.0, 34.0), WHITE.faded(if own { 0.28 } else { 0.1 }));
+        canvas.text((x - 181.0, y + 26.0), &(index + 1).to_string(), Type::centred(26, WHITE));
         let name = Type::left(24, if own { GOLD } else { WHITE });
-        canvas.text((MIDDLE - 140.0, y + 25.0), &scene.names[seat], name);
+        canvas.text((x - 140.0, y + 25.0), &scene.names[seat], name);
         let time = scene.time_of(seat);
         let note = absence(scene.presence[seat]).or(time.as_deref().map(|time| (time, GREY)));
         if let Some((text, colour)) = note {
-            canvas.text((MIDDLE + 186.0, y + 24.0), text, Type::right(19, colour));
+            canvas.text((x + 186.0, y + 24.0), text, Type::right(19, colour));
         }
     }
     let y = if verdict.ranking.is_empty() { 280.0 } else { 482.0 };

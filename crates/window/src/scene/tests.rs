@@ -28,8 +28,8 @@ fn a_late_input_marks_its_seat_for_a_second() {
     let mut scene = scene();
     scene.lag(seats(&[3]));
     for frame in 0..FRAMES_PER_SECOND {
-        assert_eq!(Seats::ALL.filter(|seat| scene.is_lagging(seat)), seats(&[3]));
+        assert_eq!(Seats::USUAL.filter(|seat| scene.is_lagging(seat)), seats(&[3]));
         scene.game.step(&mut scene.race, Frame(frame), &[Some(false.into()); 8]);
     }
-    assert!(Seats::ALL.iter().all(|seat| !scene.is_lagging(seat)));
+    assert!(Seats::USUAL.iter().all(|seat| !scene.is_lagging(seat)));
 }

@@ -62,11 +62,11 @@ pub fn check_supported(scenario: &Scenario) -> Result<()> {
     let name = &scenario.name;
     let timed = scenario.faults.iter().all(supported);
     ensure!(timed, "{name}: GGRS can only be given timed kills and transfers");
-    let usual = scenario.everyone() == Seats::ALL && scenario.config == Default::default();
+    let usual = scenario.everyone() == Seats::USUAL && scenario.config == Default::default();
     ensure!(usual, "{name}: GGRS can only be given eight players and the default config");
-    let shown = Seats::ALL.iter().all(|seat| scenario.display_hz(seat).is_some());
+    let shown = Seats::USUAL.iter().all(|seat| scenario.display_hz(seat).is_some());
     ensure!(shown, "{name}: GGRS needs a display for every seat");
-    let free = Seats::ALL.iter().all(|seat| scenario.step_cost(seat).is_zero());
+    let free = Seats::USUAL.iter().all(|seat| scenario.step_cost(seat).is_zero());
     ensure!(free, "{name}: GGRS can't be charged for physics");
     Ok(())
 }
@@ -82,9 +82,10 @@ pub fn run(plan: &Plan, setup: Setup) -> Result<Raced> {
         }
     }
     let (mishap, steady) = (heat.mishap(), plan.scenario.steady());
-    let deepest_rollback = steady.iter().map(|seat| heat.peers[seat].deepest).max().unwrap_or(0);
+    let deepest_rollback =
+        steady.iter().map(|seat| heat.peers[seat.index()].deepest).max().unwrap_or(0);
     let mut record = Record::new(plan.roster.clone(), Some(plan.scenario.to_toml()));
-    record.traces = PerSeat(heat.peers.0.map(|peer| peer.trace));
+    record.traces = heat.peers.into_iter().map(|peer| peer.trace).collect();
     Ok(Raced { report: Report::of(&record)?, mishap, deepest_rollback })
 }
 
@@ -101,7 +102,7 @@ fn switches(scenario: &Scenario) -> Vec<(Duration, usize, bool)> {
 
 struct Heat<'a> {
     plan: &'a Plan,
-    peers: PerSeat<Peer>,
+    peers: Vec<Peer>,
     networks: PerSeat<Network>,
     /// What is on its way to each seat, by when it arrives and then by when it was sent.
     mail: PerSeat<BTreeMap<(Time, u64), Datagram>>,
@@ -124,14 +125,14 @@ impl<'a> Heat<'a> {
         };
         Heat {
             plan,
-            peers: PerSeat::from_fn(start),
+            peers: Seats::USUAL.iter().map(start).collect(),
             networks: PerSeat::from_fn(|seat| Network::new(plan, seat, 0)),
             mail: PerSeat::default(),
             downlinks: PerSeat::from_fn(|seat| Queue::downlink(plan, seat)),
             approaching: BTreeMap::new(),
             switches: switches(&plan.scenario),
             posted: 0,
-            alive: Seats::ALL,
+            alive: Seats::USUAL,
             racing_since: None,
             panic: None,
         }
@@ -140,11 +141,11 @@ impl<'a> Heat<'a> {
     /// Who wakes next, and when, unless the race is over.
     fn next(&self) -> Option<(Time, Seat)> {
         let due = |seat: Seat| {
-            let peer = &self.peers[seat];
+            let peer = &self.peers[seat.index()];
             let arrival = self.mail[seat].keys().next().filter(|_| peer.awaits_input);
             (arrival.map_or(peer.wake_at, |&(at, _)| at.min(peer.wake_at)), seat)
         };
-        let over = self.alive.iter().all(|seat| self.peers[seat].has_finished());
+        let over = self.alive.iter().all(|seat| self.peers[seat.index()].has_finished());
         self.alive.iter().map(due).min().filter(|_| !over)
     }
 
@@ -177,7 +178,7 @@ impl<'a> Heat<'a> {
         if self.is_killed(now, seat) {
             return self.alive.remove(seat);
         }
-        let peer = &mut self.peers[seat];
+        let peer = &mut self.peers[seat.index()];
         while let Some(first) = self.mail[seat].first_entry().filter(|it| it.key().0 <= now) {
             peer.socket.deliver(first.remove());
         }
@@ -219,7 +220,7 @@ impl<'a> Heat<'a> {
 
     fn mishap(&self) -> Option<String> {
         let steady = self.plan.scenario.steady();
-        let peers: Vec<_> = steady.iter().map(|seat| &self.peers[seat]).collect();
+        let peers: Vec<_> = steady.iter().map(|seat| &self.peers[seat.index()]).collect();
         if self.panic.is_some() {
             self.panic.clone()
         } else if peers.iter().any(|peer| !(peer.disconnected & steady).is_empty()) {

@@ -4,7 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use skidline_sync::wire::Part;
-use skidline_sync::{Hash, MAX_SEATS, Seats};
+use skidline_sync::{Hash, MAX_SEATS, Seats, USUAL_SEATS};
 
 use super::wire;
 use crate::liar::forger::Forger;
@@ -46,8 +46,11 @@ fn find(tree: &mut Value, path: &str, visit: &mut dyn FnMut(&mut Value)) {
 fn change(value: &mut Value, edit: &Edit, about: Seats) {
     let mask = about.iter().map(|seat| 1 << seat.index()).sum::<i64>();
     match value {
-        Value::Array(items) if items.len() == MAX_SEATS && !about.is_empty() => {
-            about.iter().for_each(|seat| change(&mut items[seat.index()], edit, about));
+        Value::Array(items)
+            if (USUAL_SEATS..=MAX_SEATS).contains(&items.len()) && !about.is_empty() =>
+        {
+            let named = items.iter_mut().zip(Seats::ALL).filter(|it| about.contains(it.1));
+            named.for_each(|(item, _)| change(item, edit, about));
         }
         Value::Array(items) if edit.change == Change::Erase => items.clear(),
         _ if edit.change == Change::Erase => *value = Value::Null,

@@ -31,7 +31,7 @@ fn rollback_is_the_deepest_rewind_since_the_last_show_and_a_load_is_none() {
     assert_eq!(depth(&mut recorder, &[0, 1, 2, 3]), 0);
     assert_eq!(depth(&mut recorder, &[1, 2, 3, 3, 4]), 3);
     assert_eq!(depth(&mut recorder, &[4, 5]), 1);
-    let snapshot = Certified { frame: Frame(1), hash: Hash::default(), signers: Seats::ALL };
+    let snapshot = Certified { frame: Frame(1), hash: Hash::default(), signers: Seats::USUAL };
     recorder.notice(Event::Loaded { snapshot, why: LoadReason::Repair });
     assert_eq!(depth(&mut recorder, &[2, 3, 4, 5, 6]), 0);
 }

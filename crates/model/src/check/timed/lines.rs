@@ -40,7 +40,7 @@ impl<M: Clone> Lines<M> {
             cast,
             shape: pick(rng, &[Any, Some, All, None, BetweenSides, IntoOneSide, Drawn, Drawn]),
             side: some(rng, cast.seats, 50),
-            slow: PerSeat::from_fn(|_| some(rng, cast.seats, 50)),
+            slow: PerSeat::usual(|_| some(rng, cast.seats, 50)),
             bounds: (rng.usize(0..=1), longest),
             lag: pick(rng, &[3, 10, 100]) * CROSSING,
             tick: 0,

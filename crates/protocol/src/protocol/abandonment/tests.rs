@@ -18,7 +18,7 @@ fn account(by: usize) -> Account {
 }
 
 fn stood(frame: i32, ranking: [usize; 8]) -> Checkpoint {
-    Checkpoint { standings: ranking.map(|it| Some(seat(it))), ..checkpoint(frame, 1) }
+    Checkpoint { standings: PerSeat::from_iter(ranking.map(Seat::new)).0, ..checkpoint(frame, 1) }
 }
 
 fn signed(
@@ -43,8 +43,8 @@ fn it_proves_the_start_the_removals_the_standings_and_a_cheater() {
     let standings =
         Standings { frame: Frame(120), hash: Bytes([1; _]), ranking: ORDER.map(seat).into() };
     let expected = Abandoned {
-        starters: Seats::ALL,
-        admitted: Seats::ALL,
+        starters: Seats::USUAL,
+        admitted: Seats::USUAL,
         rulings: 2,
         removed: vec![seat(7)],
         standings: Some(standings),
@@ -140,7 +140,8 @@ fn neither_a_record_nor_a_result_passes_for_the_other() {
     let record = signed(&field, None, Some(field.equivocation(1)));
     assert!(RaceResult::from_json(&record.to_json()).is_err());
     let Abandonment { abandonment: statement, log, proof, .. } = record;
-    let signatures = Seats::ALL.iter().map(|it| (it, key(it).sign(statement.as_bytes()))).collect();
+    let signatures =
+        Seats::USUAL.iter().map(|it| (it, key(it).sign(statement.as_bytes()))).collect();
     let dressed = RaceResult { statement, signatures, log, proof, old: None };
     assert!(dressed.verify(&roster("field")).is_err());
     assert!(Abandonment::from_json(&dressed.to_json()).is_err());
@@ -173,9 +174,9 @@ fn it_has_standings_only_if_a_quorum_called_them_fair() {
             let fair = seats(fair).contains(by);
             field.sign(by.index(), CheckpointVote { checkpoint: body, height: 1, fair })
         };
-        let certificate = CheckpointCertificate::of(body, Seats::ALL.iter().map(vote));
+        let certificate = CheckpointCertificate::of(body, Seats::USUAL.iter().map(vote));
         let proved = verified(&signed(&field, Some(certificate.clone()), None)).unwrap();
-        assert_eq!(proved.certifiers, Seats::ALL);
+        assert_eq!(proved.certifiers, Seats::USUAL);
         let mut forged = certificate;
         forged.signatures[7].1.1 = true;
         assert!(verified(&signed(&field, Some(forged), None)).is_err());

@@ -15,7 +15,7 @@ impl Opinion<char> for Likes {
         self.0.contains(*value)
     }
     fn in_touch(&self) -> Seats {
-        Seats::ALL
+        Seats::USUAL
     }
     fn round_trip(&self) -> Duration {
         ms(100)
@@ -49,7 +49,7 @@ fn after(ballots: &[(&str, Round, Ballot<char>)]) -> Agreement<char, ()> {
 }
 
 fn eight() -> Agreement<char, ()> {
-    Agreement::new(seat(0), Seats::ALL, 5, 1)
+    Agreement::new(seat(0), Seats::USUAL, 5, 1)
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn a_no_show_is_a_suspended_member_with_no_life() {
     let mut field = Field::lobby();
     field.rule(start("0123456", Hash::default()));
     let lineup = field.log.lineup();
-    assert_eq!((lineup.recorded_active(), lineup.members()), (seats("0123456"), Seats::ALL));
+    assert_eq!((lineup.recorded_active(), lineup.members()), (seats("0123456"), Seats::USUAL));
     assert!(lineup.admits(seat(1), life(seat(1))));
     assert!(!lineup.admits(seat(1), life(seat(2))) && !lineup.admits(seat(7), life(seat(7))));
     let no_show = Decision::new(seat(7), Change::Suspend, Frame(0), Why::NoShow);

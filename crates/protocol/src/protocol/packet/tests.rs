@@ -123,8 +123,9 @@ fn a_short_header_opens_only_near_the_last_stamp_of_its_own_life() {
 
 #[test]
 fn a_report_is_thirteen_bytes_in_a_calm_race_and_loses_nothing_in_any() {
-    let held = Held::new(&held_but(3000, "13", 2997));
-    let calm = Report { transit: [1, 2], height: 1, heard: Seats::ALL, held, ..Report::default() };
+    let held = Held::new(&held_but(3000, "13", 2997)).among(Seats::USUAL);
+    let calm =
+        Report { transit: [1, 2], height: 1, heard: Seats::USUAL, held, ..Report::default() };
     let troubled = Report {
         decided: 70_000,
         digest: Bytes([7; _]),

@@ -68,7 +68,7 @@ fn signatures_that_are_no_map_of_seats_are_malformed() {
 
 #[test]
 fn removed_seats_rank_last_the_earliest_lowest_unless_they_had_finished() {
-    let roll = Roll::new(Seats::ALL, Seats::ALL);
+    let roll = Roll::new(Seats::USUAL, Seats::USUAL);
     let ranking = |removal| {
         let field = Field::after(&[removal, remove(0, 60)]);
         let by_game = (&[0, 2, 1].map(seat)[..], &Details::default());
@@ -107,14 +107,15 @@ fn the_last_member_cannot_move_those_who_have_gone() {
 fn the_signed_text_is_compact_json_with_its_keys_in_order() {
     let rulings = [remove(7, 9), void(1)];
     let text = r#"{"charged":[0,0,0,0,0,0,0,0],"cheater":1,"lives":[LIVES],"outcome":"void","protocol":5,"race":"field","removed":[7]}"#;
-    let lives = Vec::from_iter(Seats::ALL.iter().map(|seat| format!("\"{}\"", life(seat))));
+    let lives = Vec::from_iter(Seats::USUAL.iter().map(|seat| format!("\"{}\"", life(seat))));
     let text = text.replace("LIVES", &lives.join(","));
     assert_eq!(result(&rulings, None, "").statement, text);
 }
 
 #[test]
 fn what_was_charged_and_how_a_void_race_stood_are_proved_and_cannot_be_changed() {
-    let mut last = Checkpoint { charged: PerSeat([0, 31, 0, 0, 0, 0, 0, 2]), ..checkpoint(120, 1) };
+    let mut last =
+        Checkpoint { charged: PerSeat::from_iter([0, 31, 0, 0, 0, 0, 0, 2]), ..checkpoint(120, 1) };
     last.standings[..2].copy_from_slice(&[Some(seat(5)), Some(seat(3))]);
     let end = Ruling::End(Outcome::Void { cheater: seat(1) }, last.tally());
     let result = result(&[end], Some(Field::after(&[]).equivocation(1)), "02345");
@@ -136,7 +137,7 @@ fn finished_with(Details { tied, teams, payload }: Details) -> RaceResult {
 }
 
 fn in_teams(teams: Vec<u8>, end: Ruling, proof: fn(&Field) -> Option<Proof>) -> RaceResult {
-    let (mut field, lives) = (Field::lobby(), PerSeat::from_fn(|seat| Some(life(seat))));
+    let (mut field, lives) = (Field::lobby(), PerSeat::usual(|seat| Some(life(seat))));
     field.rule(Ruling::Start { lives, setup: Hash::default(), teams });
     field.rule(end);
     endorsed(&field, proof(&field), "01234")
@@ -190,7 +191,7 @@ fn the_ruling_with_the_most_details_fits_a_packet() {
 
 #[test]
 fn a_removed_seat_draws_with_nobody_and_those_on_either_side_of_it_still_draw() {
-    let (field, roll) = (Field::after(&[remove(1, 50)]), Roll::new(Seats::ALL, Seats::ALL));
+    let (field, roll) = (Field::after(&[remove(1, 50)]), Roll::new(Seats::USUAL, Seats::USUAL));
     let places = |tied| {
         let by_game =
             (&[0, 1, 2].map(seat)[..], &Details { tied: seats(tied), ..Details::default() });
@@ -226,7 +227,8 @@ fn a_replay_of_settings_that_no_race_can_have_is_rejected_without_a_panic() {
     field.rule(finished(&[0, 1, 2, 3, 4, 5, 6, 7]));
     let (roster, log) = (roster("field"), field.log.entries().to_vec());
     let statement = Statement::of(&field.log, &roster).unwrap().text();
-    let signatures = Seats::ALL.iter().map(|by| (by, key(by).sign(statement.as_bytes()))).collect();
+    let signatures =
+        Seats::USUAL.iter().map(|by| (by, key(by).sign(statement.as_bytes()))).collect();
     let result = RaceResult { statement, signatures, log, proof: None, old: None };
     let files = [Replay::parse(file.as_bytes()).unwrap()];
     assert!(Replayed::check(&roster, &result, &files, |_| Some(Diary::of(10))).is_err());
@@ -251,11 +253,13 @@ fn the_last_member_cannot_give_its_own_place_away() {
 #[test]
 fn a_finisher_is_behind_those_who_raced_over_the_line_sooner_and_the_finish_orders_the_doubtful() {
     // Seat 1 crossed while it was out, seat 2 after its return, and seat 4 in the same frame as seat 3.
-    let crossed = PerSeat([10, 11, 12, 13, 13, 14, -1, -1].map(|at| (at > 0).then_some(Frame(at))));
+    let crossed = PerSeat::from_iter(
+        [10, 11, 12, 13, 13, 14, -1, -1].map(|at| (at > 0).then_some(Frame(at))),
+    );
     let change = |of, change, at| Decision::new(seat(of), change, Frame(at), Why::Late);
     let (out, back) = (Change::Suspend, Change::Readmit);
     let decisions = [change(1, out, 5), change(2, out, 5), change(0, out, 11), change(2, back, 12)];
-    let roll = Roll::new(Seats::ALL, Seats::ALL);
+    let roll = Roll::new(Seats::USUAL, Seats::USUAL);
     let place = |gone| finisher(&crossed, (seat(3), Frame(gone)), &roll, &decisions);
     let expected = Finisher { seat: seat(3), ahead: seats("02"), open: seats("14") };
     assert_eq!([place(13), place(14)], [None, Some(expected)]);
@@ -264,7 +268,7 @@ fn a_finisher_is_behind_those_who_raced_over_the_line_sooner_and_the_finish_orde
 #[test]
 fn the_ranking_keeps_a_finishers_place_whatever_the_game_says() {
     let field = Field::after(&[remove_finisher(1, 50, "0", "2")]);
-    let roll = Roll::new(Seats::ALL, Seats::ALL);
+    let roll = Roll::new(Seats::USUAL, Seats::USUAL);
     let places = |by_game: [usize; 4], tied| {
         let details = Details { tied: seats(tied), ..Details::default() };
         let by_game = (&by_game.map(seat)[..], &details);

@@ -20,7 +20,7 @@ struct Race {
 impl Race {
     /// Frame 0 has just counted, with only `present` racing.
     fn of(present: &str) -> Race {
-        let (roll, cells) = (Roll::new(Seats::ALL, seats(present)), PerSeat::default());
+        let (roll, cells) = (Roll::new(Seats::USUAL, seats(present)), PerSeat::default());
         let mut race = Race { roll, cells, blames: PerSeat::default(), decisions: Vec::new() };
         race.run_to(0);
         race
@@ -38,7 +38,7 @@ impl Race {
     /// Some frames in which the inputs of `late` are dropped.
     fn drop(&mut self, late: &str, frames: i32) -> &mut Race {
         for _ in 0..frames {
-            for by in Seats::ALL {
+            for by in Seats::USUAL {
                 self.cells[by].mark.blamed = self.cells[by].mark.blamed ^ self.blames[by];
             }
             let counting = self.roll.active() - seats(late);
@@ -141,7 +141,7 @@ fn a_seat_is_suspended_for_losing_half_of_its_inputs_but_not_for_a_spike_now_and
 fn no_input_is_droppable_without_a_jury_that_makes_a_quorum_with_its_owner() {
     let droppable = |late| Race::full().drop(late, 1).roll.is_droppable(seat(0));
     assert_eq!(["567", "0567", "4567"].map(droppable), [true, true, false]);
-    let among = |count| Roll::new(Seats::first(count), Seats::ALL).is_droppable(seat(0));
+    let among = |count| Roll::new(Seats::first(count), Seats::USUAL).is_droppable(seat(0));
     assert_eq!([2, 3].map(among), [false, true], "one juror never decides alone");
 }
 
@@ -160,7 +160,7 @@ fn a_seat_leaves_half_a_second_after_the_first_input_that_says_so_and_counts() {
     assert_eq!(race.say("67", stance(Stance::Leaving)).drop("67", 2).decided(), []);
     race.run(1).say("7", stance(Stance::Racing));
     assert_eq!(race.run(MOST_DROPS).decided(), [(6, 34, Why::Left), (7, 34, Why::Left)]);
-    assert_eq!((race.roll.played(), race.roll.quorum()), (Seats::ALL, 4));
+    assert_eq!((race.roll.played(), race.roll.quorum()), (Seats::USUAL, 4));
     assert_eq!(race.say("012345", ready(7, 1)).run(9).roll.members(), seats("012345"));
 }
 
@@ -170,8 +170,8 @@ fn leavers_go_only_as_far_as_those_whose_inputs_count_remain_a_quorum() {
         let mut race = Race::of(present);
         race.say(leavers, stance(Stance::Leaving)).run(9).drop(late, 25).roll.members()
     };
-    assert_eq!(remain("01234", "", "0"), Seats::ALL);
-    assert_eq!(remain("01234567", "567", "0"), Seats::ALL);
+    assert_eq!(remain("01234", "", "0"), Seats::USUAL);
+    assert_eq!(remain("01234567", "567", "0"), Seats::USUAL);
     assert_eq!(remain("012345", "", "0123"), seats("234567"));
     assert_eq!(remain("01234567", "", "01234567"), seats("7"));
 }

@@ -76,6 +76,6 @@ fn a_route_that_has_become_longer_is_taken_for_the_usual_in_the_end() {
 #[test]
 fn the_clock_of_a_new_life_is_no_queue() {
     let mut line = Line::calm();
-    Seats::ALL.iter().for_each(|seat| line.downlink.handle_new_life(seat));
+    Seats::USUAL.iter().for_each(|seat| line.downlink.handle_new_life(seat));
     assert!(!line.pass(1, "1234567", 5000).is_full());
 }

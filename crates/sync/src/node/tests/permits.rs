@@ -19,7 +19,7 @@ fn a_new_process_need_not_hold_what_a_few_seats_have_signed_far_ahead() {
         let (mut rig, held) = (Rig::started(REBORN), [0, 0, 0, 0, middle, middle, 999, 999]);
         rig.node.recovery = Default::default();
         rig.hold("01234567", 130)
-            .report("12345", |its| its.held = Held::new(&PerSeat(held.map(Frame))));
+            .report("12345", |its| its.held = Held::new(&PerSeat::from_iter(held.map(Frame))));
         has_caught_up(&rig.node.facts())
     };
     assert_eq!([70, 71].map(is_caught_up), [true, false]);

@@ -6,7 +6,7 @@ const NOW: Time = Time(1 << 30);
 /// A clock that has measured the first seats at these gaps.
 fn measured(gaps_ms: &[i64]) -> Clock {
     let mut clock = Clock::new(NOW, Frame(100));
-    for (seat, gap) in Seats::ALL.iter().zip(gaps_ms) {
+    for (seat, gap) in Seats::USUAL.iter().zip(gaps_ms) {
         let arrived = Time(NOW.0.saturating_add_signed(gap * 1000));
         (0..6).for_each(|_| clock.heard(seat, Frame(100), arrived, NOW));
     }

@@ -6,7 +6,7 @@ use crate::simulation::timeline::{Limits, Progress, Timeline};
 
 /// Inputs of 1 before `change`, and 2 from there on.
 fn inputs(change: i32) -> impl Fn(Frame) -> FrameInputs {
-    move |frame| PerSeat([Some(if frame.0 < change { 1 } else { 2 }); _])
+    move |frame| PerSeat::usual(|_| Some(if frame.0 < change { 1 } else { 2 }))
 }
 
 struct Run(Timeline<Diary>, Diary);

@@ -9,7 +9,7 @@ use skidline_lab::network::HEADER_BYTES;
 use skidline_lab::plan::Plan;
 use skidline_lab::racer::Display;
 use skidline_lab::trace::{End, Entry, Line, Outcome};
-use skidline_sync::{Config, FRAMES_PER_SECOND, Frame, MAX_SEATS, Seat, Seats, Time};
+use skidline_sync::{Config, FRAMES_PER_SECOND, Frame, Seat, Seats, Time, USUAL_SEATS};
 
 use super::game::{COUNTDOWN, Karts, Types};
 use super::pacer::Pacer;
@@ -107,7 +107,7 @@ impl Peer {
             }
             // A stalled GGRS would wait 200 ms before it sent again.
             if beat || self.read > read || !has_thread {
-                (peers, repeats) = (MAX_SEATS, if has_thread { 0 } else { self.setup.repeats });
+                (peers, repeats) = (USUAL_SEATS, if has_thread { 0 } else { self.setup.repeats });
             } else if self.karts.head > head {
                 peers = self.setup.repeats;
             }
@@ -145,7 +145,8 @@ impl Peer {
                 _ => {}
             }
         }
-        let links = Seats::ALL.iter().filter_map(|to| self.session.network_stats(to.index()).ok());
+        let links =
+            Seats::USUAL.iter().filter_map(|to| self.session.network_stats(to.index()).ok());
         let (count, sum) = links.fold((0, 0), |(count, sum), link| {
             (count + 1, sum + link.remote_frames_behind - link.local_frames_behind)
         });
@@ -205,7 +206,7 @@ impl Peer {
         let datagrams = if self.setup.tidy {
             let ping = |to: &Seat| self.session.network_stats(to.index()).ok().map(|it| it.ping);
             let mut seats =
-                Vec::from_iter((Seats::ALL.without(self.seat) - self.disconnected).iter());
+                Vec::from_iter((Seats::USUAL.without(self.seat) - self.disconnected).iter());
             seats.sort_by_cached_key(|to| Reverse(ping(to)));
             self.socket.flush(&seats[..peers.min(seats.len())])
         } else {
@@ -221,12 +222,12 @@ impl Peer {
 
 fn session(me: Seat, setup: Setup, socket: Socket) -> Result<P2PSession<Types>, ggrs::GgrsError> {
     let mut builder = SessionBuilder::new()
-        .with_num_players(Seats::ALL.len())?
+        .with_num_players(Seats::USUAL.len())?
         .with_fps((FRAMES_PER_SECOND * setup.ticks()) as usize)?
         .with_max_prediction_window(setup.window * setup.ticks() as usize)
         .with_input_delay(setup.stepping_tick(setup.input_delay) as usize)
         .with_disconnect_timeout(setup.disconnect_after);
-    for seat in Seats::ALL {
+    for seat in Seats::USUAL {
         let player = if seat == me { PlayerType::Local } else { PlayerType::Remote(seat) };
         builder = builder.add_player(player, seat.index())?;
     }

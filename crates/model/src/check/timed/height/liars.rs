@@ -105,9 +105,9 @@ impl Plan {
             has_timers: true,
             odds: Odds::default(),
             epoch: pick(rng, &[3, 7, 20, NEVER]),
-            wishes: Wishes { values, first: PerSeat::from_fn(|_| rng.usize(..values)), alike_from },
+            wishes: Wishes { values, first: PerSeat::usual(|_| rng.usize(..values)), alike_from },
             accepts_all: true,
-            starts: PerSeat::from_fn(|_| if chance(rng, late) { rng.usize(..8) } else { 0 }),
+            starts: PerSeat::usual(|_| if chance(rng, late) { rng.usize(..8) } else { 0 }),
         }
     }
 
@@ -135,8 +135,8 @@ impl Plot {
             round: pick(rng, &[0, 1, 1, 2]),
             is_alike: chance(rng, 35),
             armed: None,
-            shows: PerSeat::from_fn(|_| [delay(rng, 0), delay(rng, late)]),
-            pushes: PerSeat::from_fn(|_| delay(rng, late)),
+            shows: PerSeat::usual(|_| [delay(rng, 0), delay(rng, late)]),
+            pushes: PerSeat::usual(|_| delay(rng, late)),
             flattered: some(rng, cast.seats, 50),
             eager: some(rng, cast.seats, 60),
         }

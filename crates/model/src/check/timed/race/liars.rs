@@ -47,7 +47,7 @@ enum Cells {
 
 impl Plan {
     pub fn draw(cast: Cast, has_delays: bool, rng: &mut Rng) -> Plan {
-        let marks = PerSeat::from_fn(|_| {
+        let marks = PerSeat::usual(|_| {
             let mut deadlines = Deadlines::default();
             // The longest that a mark can give is half a second.
             cast.seats.iter().for_each(|seat| deadlines.set(seat, pick(rng, &[2, 3, 4, 4])));

@@ -130,7 +130,7 @@ fn two_starts_name_a_voter_only_if_the_roster_has_its_first_life() {
 
 #[test]
 fn a_race_that_honest_seats_ran_twice_names_nobody() {
-    let again = PerSeat::from_fn(|seat| Some(Bytes([100 + u8::from(seat); _])));
+    let again = PerSeat::usual(|seat| Some(Bytes([100 + u8::from(seat); _])));
     let again = Ruling::Start { lives: again, setup: Hash::default(), teams: Vec::new() };
     let race = |start, winner| {
         let side = Side(Field::of(bare_roster())).rule(start, 0, "01234567");

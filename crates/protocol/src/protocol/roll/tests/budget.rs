@@ -20,7 +20,7 @@ fn a_seat_is_charged_what_a_quorum_has_waited_for_it_whenever_each_did() {
     race.blame("0123", "7").run(5).blame("0123", "");
     assert_eq!(race.roll.charged(), PerSeat([0; _]));
     race.blame("4", "7").run(3);
-    assert_eq!(race.roll.charged(), PerSeat([0, 0, 0, 0, 0, 0, 0, 3 * BLAME as u32]));
+    assert_eq!(race.roll.charged(), PerSeat::from_iter([0, 0, 0, 0, 0, 0, 0, 3 * BLAME as u32]));
     assert_eq!(race.roll.owed(seat(7)), 3 * BLAME);
     race.blame("4", "").run(9999);
     assert_eq!((race.roll.owed(seat(7)), race.roll.charged()[seat(7)]), (0, 3 * BLAME as u32));
@@ -89,7 +89,7 @@ fn a_mark_that_stays_the_same_blames_once_even_across_a_suspension() {
     let mut race = Race::full();
     race.say("01234", |mark| mark.blamed = seats("7")).run(9).drop("012", MOST_DROPS);
     race.say("3456", |mark| mark.ready = Terms::from_fn(|_| Some(0))).run(9);
-    assert_eq!((race.roll.active(), race.roll.charged()[seat(7)]), (Seats::ALL, BLAME as u32));
+    assert_eq!((race.roll.active(), race.roll.charged()[seat(7)]), (Seats::USUAL, BLAME as u32));
     assert_eq!(race.blame("34", "7").run(1).roll.charged()[seat(7)], BLAME as u32);
 }
 

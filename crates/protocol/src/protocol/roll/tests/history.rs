@@ -67,7 +67,7 @@ impl Streams {
     }
 
     fn history(&self, limit: i32) -> History {
-        let mut history = History::new(RULES, Roll::new(Seats::ALL, Seats::ALL));
+        let mut history = History::new(RULES, Roll::new(Seats::USUAL, Seats::USUAL));
         history.advance(self, Frame(limit));
         history
     }
@@ -183,10 +183,10 @@ fn onlookers_who_hold_different_parts_of_any_streams_never_decide_a_frame_differ
     let mut drops = 0;
     for mut dice in (0..200).map(Dice) {
         let mut streams = Streams::up_to(120);
-        for (by, at) in Seats::ALL.iter().flat_map(|by| (0..120).map(move |at| (by, at))) {
+        for (by, at) in Seats::USUAL.iter().flat_map(|by| (0..120).map(move |at| (by, at))) {
             let mark = &mut streams.changed.entry((by, at)).or_default().mark;
-            mark.lacked = Seats::ALL.filter(|of| dice.below(20) < 2 * of.index() as i32 + 5);
-            Seats::ALL.iter().for_each(|of| mark.deadlines.set(of, dice.below(33)));
+            mark.lacked = Seats::USUAL.filter(|of| dice.below(20) < 2 * of.index() as i32 + 5);
+            Seats::USUAL.iter().for_each(|of| mark.deadlines.set(of, dice.below(33)));
         }
         streams = streams.strike(&dice.below(8).to_string(), dice.below(99));
         let (whole, mut history) = (streams.history(80), streams.history(-9));
