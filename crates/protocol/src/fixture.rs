@@ -42,7 +42,7 @@ pub fn roster(name: &str) -> Roster {
 
 pub fn roster_of(name: &str, size: usize) -> Roster {
     let (keys, lives) = (PerSeat::from_fn(|seat| key(seat).public()), PerSeat::from_fn(life));
-    Roster::new(name, &keys.0[..USUAL_SEATS][..size], &lives.0[..USUAL_SEATS][..size]).unwrap()
+    Roster::new(name, &keys.0[..size], &lives.0[..size]).unwrap()
 }
 
 /// Every stream at `frame`, but those of `behind` at `theirs`.

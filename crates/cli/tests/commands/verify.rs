@@ -73,7 +73,7 @@ fn signed_result(roster: &Roster, signers: [usize; 5], restarted: Option<Seat>) 
         let sign = |seat| (seat, context.sign(&key(seat), seat, body.clone()).signature);
         log.push(Certificate { signatures: voters.iter().map(sign).collect(), body }, context);
     };
-    let (lives, setup) = (PerSeat::usual(|_| Some(Bytes([1)); _]), Hash::default());
+    let (lives, setup) = (PerSeat::usual(|_| Some(Bytes([1; _]))), Hash::default());
     rule(&mut context, Ruling::Start { lives, setup, teams: Vec::new() }, Seats::USUAL);
     if let Some(seat) = restarted {
         let request = JoinRequest { life: Bytes([2; _]), term: 1, setup };

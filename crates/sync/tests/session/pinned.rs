@@ -56,7 +56,7 @@ fn rulings(request: Signed<JoinRequest>) -> Vec<Ruling> {
     };
     vec![
         Ruling::Start {
-            lives: PerSeat::usual(|_| Some(Bytes([1)); _]),
+            lives: PerSeat::usual(|_| Some(Bytes([1; _]))),
             setup: Bytes([2; _]),
             teams: vec![1, 2],
         },
@@ -92,7 +92,8 @@ fn report(need: Need, redundancy: Redundancy) -> Report {
         relays: Relays { needed, standby },
         unanchored,
         heard,
-        held: Held::new(&PerSeat::usual(|seat| Frame(20 + seat.index() as i32))).among(Seats::USUAL),
+        held: Held::new(&PerSeat::usual(|seat| Frame(20 + seat.index() as i32)))
+            .among(Seats::USUAL),
         terms: terms(),
     }
 }
@@ -212,8 +213,14 @@ fn nothing_that_is_sent_or_signed_changes_within_a_version() {
     // The seats past the usual ones.
     let mut mark = Mark { lacked: Seats::first(10), ..Mark::default() };
     mark.ready.set(seat(9), Some(1));
-    let held = Held::new(&PerSeat::from_fn(|it| Frame(20 - it.index() as i32))).among(Seats::first(11));
-    let wide = Part::Report(Report { held, heard: Seats::first(9), terms: mark.ready, ..Report::default() });
+    let held =
+        Held::new(&PerSeat::from_fn(|it| Frame(20 - it.index() as i32))).among(Seats::first(11));
+    let wide = Part::Report(Report {
+        held,
+        heard: Seats::first(9),
+        terms: mark.ready,
+        ..Report::default()
+    });
     lines.extend([encode(&mark), encode(&wide), wide.packed()]);
     lines.dedup();
     let now = String::from_iter(lines.iter().map(|line| hex::encode(line) + "\n"));
