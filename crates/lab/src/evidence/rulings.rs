@@ -1,13 +1,14 @@
 //! The log of rulings, and what follows from it: who is a member, and whose input counts when.
 
-use skidline_sync::{Change, Frame, Seat, Seats};
+use skidline_sync::{Change, Frame, MAX_SEATS, Seat, Seats};
 
 use super::{Life, UNAWARE};
 use crate::trace::Ruling;
 
 /// How many of `members` make a quorum. Spelled out here so that the library can't lower it.
 pub fn quorum(members: Seats) -> usize {
-    [1, 1, 2, 2, 3, 4, 4, 5, 5][members.len()]
+    const QUORUMS: [usize; MAX_SEATS + 1] = [1, 1, 2, 2, 3, 4, 4, 5, 5, 6, 6, 7, 7];
+    QUORUMS[members.len()]
 }
 
 pub struct Rulings {
