@@ -26,7 +26,7 @@ fn bad_keys_rosters_and_ports() {
     let entry = |name| bench.ok(&format!("keygen {name}.key")).trim().to_owned() + LIFE;
     let [a, b, _] = ["a", "b", "stranger"].map(entry);
     bench.fails("keygen a.key", 2, "a.key");
-    bench.fails(&format!("roster {a}"), 2, "2 to 8 keys");
+    bench.fails(&format!("roster {a}"), 2, "2 to 12 keys");
     bench.fails(&format!("roster {a} {a}"), 2, "seat 1");
     bench.fails(&format!("roster {a} beef"), 2, "seat 1");
     bench.fails(&format!("roster {a} {b}@nowhere"), 2, "address");

@@ -129,7 +129,7 @@ fn good_races_pass() {
 #[test]
 fn times_are_never_compared_across_seats() {
     let mut race = rejoined();
-    for (index, trace) in race.record.traces.0.iter_mut().enumerate() {
+    for (index, trace) in race.record.traces.0[..8].iter_mut().enumerate() {
         trace.iter_mut().for_each(|line| line.t += 3_600_000_000 * (index as u64 % 4));
         trace[0].entry = Entry::Start { clock: Some(format!("machine {index}")) };
     }

@@ -68,7 +68,7 @@ fn faults_decide_who_is_honest_steady_and_a_victim() {
 fn a_mistake_gets_one_line_that_names_its_key() {
     let mistakes = [
         ("wieght = 1", "wieght"),
-        ("players = 9", "players"),
+        ("players = 13", "players"),
         ("players = 3\nseat = [{ seat = 3 }]", "seat[0].seat"),
         ("players = 3\nfault = [{ kind = 'kill', seats = [3] }]", "fault[0].seats"),
         ("config.input_delay = 1", "config.input_delay"),

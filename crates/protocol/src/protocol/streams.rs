@@ -5,7 +5,7 @@ use crate::protocol::mark::{Cell, Term};
 use crate::protocol::packet::Part;
 use crate::protocol::run::MIN_RUN;
 use crate::protocol::stream::Stream;
-use crate::{Config, Frame, PerSeat, Seat};
+use crate::{Config, Frame, PerSeat, Seat, Seats};
 
 /// The stream of every term that the log has, this peer's own included.
 #[derive(Debug)]
@@ -92,7 +92,8 @@ impl Streams {
 
     /// No longer waits for what only frames before `frame` need.
     pub fn skip_to(&mut self, frame: Frame) {
-        if self.held().0.iter().any(|&held| held < frame - (MIN_RUN + 1)) {
+        let is_short = |stream: &Stream| stream.held() < frame - (MIN_RUN + 1);
+        if Seats::ALL.iter().filter_map(|seat| self.followed(seat)).any(is_short) {
             self.forget_before(frame);
         }
     }

@@ -63,7 +63,7 @@ fn signatures_that_are_no_map_of_seats_are_malformed() {
     };
     assert!(read("[]").unwrap_err().to_string().contains("a map from seats to signatures"));
     let by = |seat| read(&format!(r#"{{"{seat}":"{}"}}"#, "0".repeat(128))).is_ok();
-    assert_eq!([7, 8].map(by), [true, false]);
+    assert_eq!([11, 12].map(by), [true, false]);
 }
 
 #[test]
@@ -123,7 +123,7 @@ fn what_was_charged_and_how_a_void_race_stood_are_proved_and_cannot_be_changed()
         RaceResult::from_json(&result.to_json()).unwrap().verify(&roster("field")).unwrap();
     let standings =
         Standings { frame: Frame(120), hash: last.state, ranking: vec![seat(5), seat(3)] };
-    assert_eq!((&proved.charged[..], proved.standings), (&last.charged.0[..], Some(standings)));
+    assert_eq!((&proved.charged[..], proved.standings), (&last.charged.0[..8], Some(standings)));
     for (said, instead) in [("[0,31,", "[31,0,"), ("[5,3]", "[3,5]")] {
         let changed =
             RaceResult { statement: result.statement.replace(said, instead), ..result.clone() };

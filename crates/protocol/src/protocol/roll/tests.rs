@@ -89,7 +89,7 @@ fn a_dropped_input_plays_as_the_last_that_counted_and_an_absent_one_as_nothing()
     race.cells[seat(6)].value = 5;
     race.run(1).cells[seat(6)].value = 9;
     let roll = &race.drop("6", 2).roll;
-    assert_eq!((&roll.inputs().0[6..], roll.dropped()), (&[Some(5), None][..], seats("6")));
+    assert_eq!((&roll.inputs().0[6..8], roll.dropped()), (&[Some(5), None][..], seats("6")));
     assert_eq!((roll.active(), roll.jurors()), (seats("0123456"), seats("012345")));
     let roll = &race.run(1).roll;
     assert_eq!(

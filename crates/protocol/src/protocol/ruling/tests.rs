@@ -25,7 +25,7 @@ fn a_ruling_is_padded_once_any_of_its_lists_is_longer_than_a_race_can_need() {
         let tally = Tally { payload: vec![0; payload], ..Tally::default() };
         start.is_padded() || Ruling::End(finished(8), tally).is_padded()
     };
-    assert_eq!([detailed(8, 256), detailed(9, 0), detailed(0, 257)], [false, true, true]);
+    assert_eq!([detailed(12, 256), detailed(13, 0), detailed(0, 257)], [false, true, true]);
     let lengths = [
         longest(&|length| Ruling::Record {
             frame,
@@ -35,7 +35,7 @@ fn a_ruling_is_padded_once_any_of_its_lists_is_longer_than_a_race_can_need() {
         longest(&|length| Ruling::End(finished(length), Tally::default())),
         longest(&|length| Ruling::End(Outcome::Void { cheater: seat }, stood(length))),
     ];
-    assert_eq!(lengths, [64, 8, 8].map(Some));
+    assert_eq!(lengths, [64, 12, 12].map(Some));
 }
 
 #[test]

@@ -6,12 +6,12 @@ use crate::fixture::*;
 const GIVE_UP: Vote = Vote { height: 1, round: 7, ballot: Ballot::GiveUp };
 
 #[test]
-fn a_roster_takes_two_to_eight_different_usable_keys() {
-    let keys: Vec<_> = (0..9).map(|seed| SecretKey::from_seed([seed; 32]).public()).collect();
+fn a_roster_takes_two_to_twelve_different_usable_keys() {
+    let keys: Vec<_> = (0..13).map(|seed| SecretKey::from_seed([seed; 32]).public()).collect();
     let problem = |keys: &[_]| Roster::new("race", keys, &vec![Life::default(); keys.len()]).err();
-    assert_eq!([problem(&keys[..2]), problem(&keys[..8])], [None, None]);
+    assert_eq!([problem(&keys[..2]), problem(&keys[..12])], [None, None]);
     assert_eq!(problem(&keys[..1]), Some(RosterError::Size(1)));
-    assert_eq!(problem(&keys), Some(RosterError::Size(9)));
+    assert_eq!(problem(&keys), Some(RosterError::Size(13)));
     assert_eq!(problem(&[keys[0], keys[1], keys[0]]), Some(RosterError::RepeatedKey(2)));
     let (mut identity, mut off_curve) = (Hash::default(), Hash::default());
     (identity.0[0], off_curve.0[0]) = (1, 2);

@@ -151,7 +151,7 @@ fn a_vote_for_a_ranking_longer_than_any_roster_is_not_kept() {
         let vote = rig.field.vote(Ballot::Prevote(Ruling::End(outcome, Tally::default())));
         rig.takes(Message::Vote(rig.field.sign(2, vote)))
     };
-    assert_eq!([8, 9].map(takes), [true, false]);
+    assert_eq!([12, 13].map(takes), [true, false]);
 }
 
 #[test]
