@@ -14,7 +14,9 @@ sealed class Rowing : Game
 {
     const uint Line = 400000, Strongest = 2000, Length = 10000;
 
-    public override int Seats => 4;
+    static int boats;
+
+    public override int Seats => boats;
 
     public override int StateSize => Seats * sizeof(uint);
 
@@ -122,10 +124,12 @@ static class Program
 
     static int Main(string[] args)
     {
+        var addresses = args.Skip(4).TakeWhile(it => !it.StartsWith("--")).Select(Address).ToArray();
+        boats = addresses.Length;
         Race.CheckDeterminism(new Rowing(), 1000, Rower);
         var options = new Options { KeyPath = args[0], RosterPath = args[1], DataPath = args[2] };
         options.OneThread = args.Contains("--one-thread");
-        options.Transport = new Udp(Address(args[3]), args.Skip(4).Take(4).Select(Address).ToArray());
+        options.Transport = new Udp(Address(args[3]), addresses);
 
         // A matchmaker would collect the lives, and hand out the roster.
         Console.WriteLine($"life {Race.DrawLife()}");

@@ -13,7 +13,11 @@
 
 #include "skidline.h"
 
-enum { SEATS = 4, LINE = 400000, STRONGEST = 2000, LENGTH = 10000 };
+#ifndef SEATS
+#define SEATS 4
+#endif
+
+enum { LINE = 400000, STRONGEST = 2000, LENGTH = 10000 };
 
 typedef struct {
     uint32_t distance[SEATS];

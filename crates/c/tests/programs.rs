@@ -387,3 +387,34 @@ fn no_exception_crosses_the_library_and_no_callback_needs_code_made_at_run_time(
     misuse.env("MONO_ENV_OPTIONS", "--full-aot").env("MONO_PATH", folder.path());
     run(misuse.current_dir(&folder));
 }
+
+#[test]
+#[ignore = "needs a C compiler and Mono"]
+fn ten_c_peers_and_two_in_c_sharp_come_to_one_result() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, addresses) = (folder.path(), Vec::from_iter((7120..7132).map(address)));
+    let program = compile("tests/twelve.c", "libskidline_c.a", folder);
+    let mono = compile_sharp("csharp/Rowing.cs", folder);
+    let key = |seat| create_key(&folder.join(format!("{seat}.key"))).unwrap().public();
+    let keys = Vec::from_iter((0..12).map(key));
+    let rowers = Vec::from_iter((0..12).map(|seat| {
+        let mut command = if seat < 10 { Command::new(&program) } else { mono() };
+        command.args([format!("{seat}.key"), "roster.json".into(), seat.to_string()]);
+        if seat >= 10 {
+            command.args([addresses[seat]].iter().chain(&addresses).map(|it| it.to_string()));
+        }
+        Rower::start(command.current_dir(folder))
+    }));
+    let roster = Roster::new("armada", &keys, &Vec::from_iter(rowers.iter().map(|it| it.life)));
+    let file = RosterFile {
+        roster: roster.unwrap(),
+        addresses: addresses.into_iter().map(Some).collect(),
+    };
+    file.write(&folder.join("draft")).unwrap();
+    std::fs::rename(folder.join("draft"), folder.join("roster.json")).unwrap();
+
+    let said = Vec::from_iter(rowers.into_iter().map(Rower::said));
+    let verified = said[0].lines().last().unwrap();
+    assert!(verified.starts_with("verified: ") && verified.matches("; place ").count() == 12);
+    assert!(said.iter().all(|it| it.lines().last() == Some(verified)));
+}

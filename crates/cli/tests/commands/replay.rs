@@ -185,3 +185,18 @@ fn a_void_race_is_confirmed_up_to_the_equivocation() {
     tamper(&bench, |lines, at| flip(&mut lines[at]));
     bench.fails("replay out", 1, "seat 3: the seat did not sign");
 }
+
+#[test]
+fn a_race_of_twelve_is_checked_verified_and_replayed() {
+    let bench = Bench::new();
+    bench.write("race.toml", "seconds = 6\nfault = [{ at_s = 2, kind = 'kill', seats = [11] }]");
+    bench.ok("sim race.toml --set players=12 --out out");
+    assert!(bench.ok("check out").contains("every promise held"));
+    bench.ok("report out");
+    let said =
+        bench.ok("verify out/race-0000/seat-9.result.json --roster out/race-0000/roster.json");
+    assert!(said.contains("removed 11") && said.contains("of 12 keys"), "{said}");
+    assert!(bench.ok("replay out/race-0000").contains("confirmed: finished"));
+    let settled = bench.events("out/race-0000/seat-9.jsonl", "settle");
+    assert!(settled.iter().all(|it| it["inputs"].as_array().unwrap().len() == 12));
+}

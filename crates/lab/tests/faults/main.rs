@@ -17,4 +17,5 @@ mod poor_lines;
 mod race;
 mod regressions;
 mod rejoining;
+mod twelve;
 mod verify;

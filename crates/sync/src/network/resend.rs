@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use crate::Time;
 
+/// It has no padding, since each message that is passed on keeps one for every seat.
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(Rust, packed(4))]
 pub struct Resend {
     pub sends: u32,
     /// When it was last sent, or when the wait for its first sending began.

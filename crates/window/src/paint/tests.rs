@@ -23,3 +23,20 @@ fn the_camera_never_loses_the_players_kart() {
         }
     }
 }
+
+#[test]
+fn a_result_of_twelve_shows_every_kart_in_a_colour_of_its_own() {
+    let rules = Rules { seats: MAX_SEATS, seconds: 30, state_bytes: 0, stick_bits: 0, seed: 5 };
+    let mut scene = Scene::new(Skidline::new(rules), Seat::new(11).unwrap());
+    let ranking = Vec::from_iter(skidline_sync::Seats::ALL);
+    let summary = "signed".into();
+    scene.stage = crate::Stage::Over(crate::Verdict { ranking, summary, verified: true });
+    let mut painter = Painter::new();
+    let pixels = painter.paint(&scene);
+    // The left edge of each place's plate, in two columns of six.
+    let plate = |at: usize| pixels[(145 + at % 6 * 39) * WIDTH + 108 + at / 6 * 420];
+    let plates = Vec::from_iter((0..MAX_SEATS).map(plate));
+    let colour = |seat| livery(seat).rgb.iter().fold(0, |all, &it| all << 8 | it as u32);
+    assert_eq!(plates, Vec::from_iter(skidline_sync::Seats::ALL.iter().map(colour)));
+    assert!((1..MAX_SEATS).all(|at| !plates[..at].contains(&plates[at])));
+}
