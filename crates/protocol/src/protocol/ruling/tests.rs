@@ -46,7 +46,7 @@ fn any_two_quorums_share_a_seat_and_from_four_seats_up_two() {
         // Seats are alike, so one of the two may be the lowest.
         let shared = sets.map(|it| (it % (1 << needed)).count_ones()).min();
         assert!(shared >= Some(least) && 2 * needed > members, "{members}");
-        // It is no larger than that takes, and no minority is one.
-        assert!(2 * (needed - 1) < members + least as usize && minority(members) < needed);
+        // It is no larger than that takes, and has as many seats beyond a minority.
+        assert!(2 * (needed - 1) < members + least as usize && minority(members) + least as usize <= needed);
     }
 }

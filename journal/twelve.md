@@ -1,0 +1,60 @@
+# Twelve seats, and room for sixteen on the wire
+
+## The problem
+
+A studio wanted twelve karts. A copy with 11 lines changed raced them, but several places assumed eight and still compiled. And whatever the wire gains must not be paid for by every race of eight.
+
+## What assumed eight
+
+| where | now |
+|---|---|
+| `Seats(u8)` | A `u16`, with an assertion that it has a bit for each of `WIRE_SEATS` |
+| A packed seat, 3 bits | `SEAT_BITS`. It fits in the padding of a `Same` |
+| A packed set, 8 bits | 8 bits, and one more that says whether the other 8 follow |
+| The short header: 3 bits of seat and 20 of stamp | 4 and 19, which reach 16 s either way. It is used for half a second at most |
+| `Deadlines(Bytes<4>)` | 8 bytes, and when packed one bit for the upper half |
+| `PerSeat`, 8 values with no count | A list of 8 or more. So nothing signed depends on `MAX_SEATS`: the pinned wire is the same at 8 and at 12 |
+| A report's 8 numbers, and its usual `heard` of all eight | It has as many as the race, so small races gain |
+| Any part fits one datagram | At 16 a proof can have about 1,900 bytes. A part may have 2,048, in four fragments |
+| The 512 bytes in which the roll's digest is taken | By `MAX_SEATS`. A liar's twelve full marks would have made honest peers panic |
+| Gossip's turns, modulo 8 | Modulo the race's seats |
+| The checker's table of quorums | Its type has the length |
+| A load forgot old inputs if any of eight streams fell short | A seat that the race lacks always did. Only streams that exist count |
+
+Not built: a fixed 16 of everything, which adds 8 numbers to each report, about 3 bytes on a datagram of some 70. And a coder that is told the size of the race, which would
+make every reader of a datagram need the roster.
+
+## What eight seats pay
+
+`skidline sim scenarios/NAME.toml --races 9 --seed 1`, upload in kbit/s as median / worst, with only the wire changed:
+
+| | before | after | median |
+|---|---|---|---|
+| metro | 301.2 / 304.1 | 301.8 / 303.5 | +0.2% |
+| world | 447.3 / 458.8 | 448.9 / 466.0 | +0.4% |
+| jitter | 520.5 / 525.2 | 521.5 / 538.0 | +0.2% |
+
+Median stall was 0, 0.42 and 0.69% before, and 0, 0.45 and 0.61% after. CPUFIG
+
+**Memory was the wrong guess.** Four more bytes of deadlines took four calm sessions from under their limit of 1,088 KiB to 1,104, since each keeps three seconds of rolls, and twelve places in
+each would have added 400 more. A roll now has places only for the seats of its race, and a mark's terms take a byte each and not two. With room for twelve it is 1,005 KiB.
+MEMFIG
+
+## Twelve
+
+Six races of 60 s each, medians. The four more seats are spread over the same regions. CPU is what the simulator charges for signatures.
+
+| | seats | stall | lag, frames | upload, kbit/s | with a stick of 16 bits: stall | lag | upload | CPU |
+|---|---|---|---|---|---|---|---|---|
+| metro | 8 | 0% | 6.43 | 301 | 0% | 6.43 | 462 | 2.4% |
+| metro | 12 | 0% | 6.43 | 492 | 0% | 6.43 | 741 | 3.6% |
+| world | 8 | 0.47% | 11.20 | 446 | 0.47% | 11.35 | 678 | 2.4% |
+| world | 12 | 0.36% | 11.14 | 687 | 0.53% | 11.27 | 808 | 3.5% |
+
+The worst of the six on `world` with a stick stalled 0.67% and sent 809 kbit/s. There the scheduler leaves out copies to stay within the line, so twelve with sticks need the whole megabit.
+
+The quorum's formula needed no change: 6 of 9 or 10, and 7 of 11 or 12. Any two share two seats, and each has two more than the liars can be. Nine and eleven are like five and seven: a minority can deny the result.
+
+SEARCHFIG
+
+The lobby, the page and the league still make races of up to eight. The Python audit and the rig know only eight, and the model checks no larger race than it did.
