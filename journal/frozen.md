@@ -25,7 +25,7 @@ The envelopes, which all versions share, are still read by the live code: the ou
 
 - Every fixture of versions 3 and 4 prints what it did, and so do the files of the release.
 - A program from before the change simulated 150 searched races. On those, it and the new one were given the same 522 commands: 258 `verify` of one or two results, 114 of records and
-  150 `replay`. Status, output and errors were the same in all, but for the note that names the version. MOREDIFF
+  150 `replay`. Status, output and errors were the same in all, but for the note that names the version.
 
 ## Wrong guesses
 

@@ -34,11 +34,11 @@ make every reader of a datagram need the roster.
 | world | 447.3 / 458.8 | 448.9 / 466.0 | +0.4% |
 | jitter | 520.5 / 525.2 | 521.5 / 538.0 | +0.2% |
 
-Median stall was 0, 0.42 and 0.69% before, and 0, 0.45 and 0.61% after. CPUFIG
+Median stall was 0, 0.42 and 0.69% before, and 0, 0.45 and 0.61% after.
 
 **Memory was the wrong guess.** Four more bytes of deadlines took four calm sessions from under their limit of 1,088 KiB to 1,104, since each keeps three seconds of rolls, and twelve places in
 each would have added 400 more. A roll now has places only for the seats of its race, and a mark's terms take a byte each and not two. With room for twelve it is 1,005 KiB.
-MEMFIG
+The flood of every kind of part then grew by 70 KiB in its second half, where 67.5 are allowed. Each message that is passed on keeps a `Resend` for every seat, and a quarter of that was padding.
 
 ## Twelve
 
@@ -54,7 +54,5 @@ Six races of 60 s each, medians. The four more seats are spread over the same re
 The worst of the six on `world` with a stick stalled 0.67% and sent 809 kbit/s. There the scheduler leaves out copies to stay within the line, so twelve with sticks need the whole megabit.
 
 The quorum's formula needed no change: 6 of 9 or 10, and 7 of 11 or 12. Any two share two seats, and each has two more than the liars can be. Nine and eleven are like five and seven: a minority can deny the result.
-
-SEARCHFIG
 
 The lobby, the page and the league still make races of up to eight. The Python audit and the rig know only eight, and the model checks no larger race than it did.

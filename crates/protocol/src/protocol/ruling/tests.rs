@@ -47,6 +47,9 @@ fn any_two_quorums_share_a_seat_and_from_four_seats_up_two() {
         let shared = sets.map(|it| (it % (1 << needed)).count_ones()).min();
         assert!(shared >= Some(least) && 2 * needed > members, "{members}");
         // It is no larger than that takes, and has as many seats beyond a minority.
-        assert!(2 * (needed - 1) < members + least as usize && minority(members) + least as usize <= needed);
+        assert!(
+            2 * (needed - 1) < members + least as usize
+                && minority(members) + least as usize <= needed
+        );
     }
 }
