@@ -14,9 +14,9 @@ sealed class Rowing : Game
 {
     const uint Line = 400000, Strongest = 2000, Length = 10000;
 
-    static int boats;
+    public static int Boats;
 
-    public override int Seats => boats;
+    public override int Seats => Boats;
 
     public override int StateSize => Seats * sizeof(uint);
 
@@ -125,7 +125,7 @@ static class Program
     static int Main(string[] args)
     {
         var addresses = args.Skip(4).TakeWhile(it => !it.StartsWith("--")).Select(Address).ToArray();
-        boats = addresses.Length;
+        Rowing.Boats = addresses.Length;
         Race.CheckDeterminism(new Rowing(), 1000, Rower);
         var options = new Options { KeyPath = args[0], RosterPath = args[1], DataPath = args[2] };
         options.OneThread = args.Contains("--one-thread");
