@@ -498,6 +498,17 @@ async def a_guest_waits_for_its_last_process_to_die():
 
 
 @test
+async def a_launch_with_a_copy_of_the_folder_gives_way_to_the_guest_that_races():
+    ticket, guest = await a_racing_guest("--seconds=15")
+    await guest.says("Racing")
+    shutil.copytree(OUT / "guest", OUT / "copy")
+    again = player("again", "join", ticket, data="copy", called="guest")
+    assert await again.says("You have seat|racing in this seat") == "racing in this seat"
+    await guest.says("Result verified")
+    assert "removed" not in guest.text()
+
+
+@test
 async def a_guest_waits_for_a_last_process_that_had_no_card():
     ticket, guest = await a_racing_guest()
     guest.send_signal(signal.SIGSTOP)
