@@ -9,7 +9,7 @@ use crate::protocol::log::{Enacted, Entry, Log, Vote};
 use crate::protocol::message::Message;
 use crate::protocol::ruling::{Height, Ruling};
 use crate::protocol::signing::{Certificate, Signed};
-use crate::{Frame, Hash, Life, Roster, Seat, Signature, Time};
+use crate::{Bytes, Frame, Hash, Life, PerSeat, Roster, Seat, Signature, Time};
 use instance::Instance;
 use join_requests::JoinRequests;
 use standstill::Standstill;
@@ -25,6 +25,8 @@ pub struct Consensus {
     /// This process began the race, or has since learned enough of it to vote.
     caught_up: bool,
     may_halt: bool,
+    /// The earliest word that each seat has given since it knew that this process is admitted.
+    informed_words: PerSeat<Option<(Frame, Bytes<4>)>>,
 }
 
 impl Consensus {
@@ -40,6 +42,7 @@ impl Consensus {
             join_requests: JoinRequests::default(),
             caught_up: false,
             may_halt: false,
+            informed_words: PerSeat::default(),
         }
     }
 
@@ -140,13 +143,28 @@ impl Consensus {
         self.standstill.handle_load();
     }
 
-    /// Whether this process is known to be beyond every frame on which an earlier one of its seat gave its word.
+    /// Whether this process is known to have decided, alike, every frame that was settled by the word of an earlier one of its seat.
     pub fn may_halt(&self) -> bool {
         self.may_halt
     }
 
     pub fn handle_last_word_passed(&mut self) {
         self.may_halt = true;
+    }
+
+    pub fn informed_word(&self, seat: Seat) -> Option<(Frame, Bytes<4>)> {
+        self.informed_words[seat]
+    }
+
+    /// Takes a word of `seat`, which it gave with a log of that `height`.
+    pub fn handle_word(&mut self, seat: Seat, word: (Frame, Bytes<4>), height: Height) {
+        if !self.may_halt
+            && self.log.lineup().admits(self.me, self.life)
+            && height >= self.log.height_for_life_of(self.me)
+            && self.informed_words[seat].is_none_or(|earliest| word.0 <= earliest.0)
+        {
+            self.informed_words[seat] = Some(word);
+        }
     }
 
     pub fn handle_caught_up(&mut self) {

@@ -154,6 +154,11 @@ impl<S: Clone> Halts<S> {
         self.halts[by] = Some(after);
     }
 
+    /// The earliest halt of `by`.
+    pub fn of(&self, by: Seat) -> Option<Frame> {
+        self.halts[by]
+    }
+
     /// Whether anyone is named. Until the strike the game is then given no frame.
     pub fn is_stopped(&self) -> bool {
         self.since.is_some()

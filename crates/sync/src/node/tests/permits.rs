@@ -1,7 +1,7 @@
-//! Just when a peer that has been away may sign and vote again.
+//! Just when a peer that has been away may sign, vote, halt and give its word again.
 
 use super::*;
-use crate::policy::permits::{has_caught_up, signing_term};
+use crate::policy::permits::{has_caught_up, signing_term, standing};
 
 #[test]
 fn a_suspended_peer_signs_only_if_it_is_no_further_behind_than_a_racing_one_can_be() {
@@ -50,4 +50,178 @@ fn a_peer_that_has_ended_says_so_and_signs_no_more() {
     let mut rig = Rig::racing(100);
     rig.rule(remove(0, 150)).node.conclude();
     assert_eq!((rig.node.status(), signing_term(&rig.node.facts())), (crate::Status::Ended, None));
+}
+
+impl Rig {
+    /// These seats report that they have decided `frame` as this peer has, and hold no more.
+    pub fn word(&mut self, by: &str, frame: i32) -> &mut Rig {
+        let digest = self.node.attendance.history().at(Frame(frame)).unwrap().digest();
+        for by in seats(by) {
+            let receipt = self.network().links().get(by).unwrap().receipt(&digest);
+            self.report(&by.to_string(), |its| {
+                holding(frame)(its);
+                its.digest = receipt;
+            });
+        }
+        self.take_stock()
+    }
+
+    fn take_stock(&mut self) -> &mut Rig {
+        self.node.decide_frames();
+        let frame = self.node.attendance.history().frame().0;
+        self.clock_at(frame).beat();
+        self
+    }
+
+    fn stands(&self) -> i32 {
+        standing(&self.node.facts()).0
+    }
+
+    fn own_word(&self) -> Option<i32> {
+        policy::sending::vouched(&self.node.facts()).map(|it| it.0.0)
+    }
+
+    fn due_halt(&mut self) -> Option<i32> {
+        policy::halting::halt(&self.take_stock().node.facts()).map(|it| it.after.0)
+    }
+}
+
+/// A new process that has loaded frame 120, and holds every stream up to `frame`. It decides two frames less.
+fn stranger(frame: i32) -> Rig {
+    let (mut rig, snapshot) = (Rig::restarted(), recover::snapshot(120, 121));
+    rig.offer("1234", Some(&snapshot)).recover().serve_all(&snapshot).loads();
+    rig.hold("01234567", frame).take_stock();
+    rig
+}
+
+/// The same, once it is admitted. Nobody is yet known to have heard of that.
+fn heir(frame: i32) -> Rig {
+    let mut rig = stranger(frame);
+    rig.admit(0, REBORN);
+    rig
+}
+
+/// Its last life may have halted at frame 120, and struck with seats 5, 6 and 7 and a liar.
+#[test]
+fn a_process_that_is_not_admitted_does_not_count_itself() {
+    let mut rig = stranger(132);
+    assert_eq!(["1234", "5"].map(|by| rig.word(by, 130).stands()), [120, 130]);
+}
+
+/// Seat 7 has signed for the inputs of seats 0 to 5 up to frame 130. So those can decide that far as jurors, and no other.
+fn behind_the_jurors() -> Rig {
+    let (mut rig, mut quick) = (heir(128), prompt());
+    (1..6).for_each(|of| quick.deadlines.set(seat(of), 0));
+    rig.say("7", 130, quick).hold("0123456", 130);
+    assert_eq!(rig.node.attendance.history().frame(), Frame(128));
+    rig
+}
+
+/// They decided frames 129 and 130 as jurors, and one of them settled those with the word of this seat's last life.
+#[test]
+fn a_new_process_does_not_halt_before_a_word_that_rests_on_verdicts_which_are_not_signed_yet() {
+    let mut rig = behind_the_jurors();
+    assert_eq!(rig.name(7).report("12345", |_| {}).due_halt(), None);
+    assert_eq!(rig.hold("12345", 132).word("12345", 130).due_halt(), Some(130));
+}
+
+/// They have suspended this seat, and follow its new term. The cells that its last life signed are not here yet.
+#[test]
+fn a_new_process_does_not_halt_short_of_a_stream_that_the_others_have_left_behind() {
+    let mut rig = heir(130);
+    let terms = Terms::from(vec![(seat(0), 1)]);
+    rig.hold("1234567", 170).name(7).report("12345", |its| (its.decided, its.terms) = (0, terms));
+    assert_eq!(rig.due_halt(), None);
+}
+
+/// A new process needs it, and the giver may not outlive the strike.
+#[test]
+fn a_peer_that_has_halted_goes_on_giving_its_word_up_to_its_halt() {
+    let mut rig = Rig::racing(100);
+    assert_eq!(rig.name(7).own_halt(), Some(100));
+    assert_eq!(rig.hold("01234567", 110).own_word(), Some(100));
+}
+
+#[test]
+fn a_word_from_before_its_snapshot_is_passed_by_that() {
+    let mut rig = heir(132);
+    rig.word("1234", 130).report("5", holding(110));
+    assert_eq!(rig.take_stock().own_word(), Some(130));
+}
+
+/// Seat 1 has forked. Seats 5, 6 and 7 settled its other cells, with its word and that of this seat's last life.
+#[test]
+fn a_new_process_gives_no_word_until_a_quorum_has_decided_as_it_has() {
+    let mut rig = heir(132);
+    rig.report("567", holding(130)).word("1234", 130);
+    assert_eq!((rig.stands(), rig.own_word()), (120, None));
+    assert_eq!((rig.word("5", 129).stands(), rig.own_word()), (130, Some(130)));
+}
+
+#[test]
+fn words_from_before_its_admission_do_not_free_a_new_process() {
+    let mut rig = stranger(132);
+    rig.word("1234567", 125).admit(0, REBORN);
+    assert_eq!(["1234", "5"].map(|by| rig.word(by, 130).own_word()), [None, Some(130)]);
+}
+
+#[test]
+fn a_new_process_with_few_links_passes_its_last_word_by_signed_presences() {
+    let mut rig = heir(132);
+    let digest = rig.node.attendance.history().roll().digest();
+    let (decided, height) = (Some((Frame(130), digest)), rig.field.log.height());
+    let presence = Presence { term: 0, count: 1, due: Frame(136), decided, height };
+    rig.word("12", 130).hear("567", Message::Presence, presence);
+    assert_eq!(rig.take_stock().own_word(), Some(130));
+    assert_eq!(rig.name(7).due_halt(), Some(130));
+}
+
+/// Its last life runs on elsewhere. With a liar, and three who have not heard of the admission, it settles frames
+/// from the cells that seats 1 and 2 sign after their reports.
+#[test]
+fn a_new_process_does_not_halt_because_it_is_well_beyond_what_two_racers_had_signed() {
+    let mut rig = heir(132);
+    rig.report("12", holding(130)).hold("01234567", 190);
+    assert_eq!(rig.name(7).due_halt(), None);
+}
+
+/// A second launch knows nothing of what the process that has the seat has settled.
+#[test]
+fn new_processes_free_one_another_only_once_every_admitted_process_has_answered() {
+    let is_free = |is_admitted| {
+        let mut rig = heir(132);
+        rig.admit(5, REBORN).admit(6, REBORN);
+        if is_admitted {
+            rig.admit(7, REBORN);
+        }
+        let mut its = *rig.word("1234", 130).node.network.fresh_report(seat(1)).unwrap();
+        (its.decided, its.legacy.is_partial) = (0, true);
+        its.held = Held::new(&held_but(120, "", 0));
+        for by in 5..8 {
+            let datagram = rig.datagram(by, REBORN, &[Part::Report(its)]);
+            rig.node.receive(rig.now, rig.now, &datagram);
+        }
+        (rig.take_stock().own_word(), rig.name(4).due_halt())
+    };
+    assert_eq!([false, true].map(is_free), [(None, None), (Some(130), Some(130))]);
+}
+
+/// A new process goes by its word, so it counts itself no further than that.
+#[test]
+fn a_peer_whose_game_lags_does_not_count_itself_beyond_its_own_word() {
+    let mut rig = Rig::racing(100);
+    rig.hold("01234567", 200);
+    assert_eq!(["1234", "5"].map(|by| rig.word(by, 200).stands()), [178, 200]);
+}
+
+/// The log may have recorded two of the three removals. Then seats 3, 4, 5 and a liar are a quorum.
+#[test]
+fn words_must_be_enough_after_each_removal_that_the_log_has_yet_to_record() {
+    let mut rig = Rig::without("567", 100);
+    for (gone, frame) in [("67", 108), ("567", 114)] {
+        let mark = Mark { unheard: seats(gone), expired: seats(gone), ..prompt() };
+        rig.say("01234", frame, mark);
+    }
+    assert_eq!(rig.node.attendance.history().roll().members(), seats("01234"));
+    assert_eq!(["1267", "3"].map(|by| rig.word(by, 112).stands()), [100, 112]);
 }
