@@ -3,8 +3,10 @@
 mod calm;
 mod case;
 mod claims;
+mod holders;
 mod log;
 mod peer;
+mod sample;
 mod search;
 mod stream;
 mod timed;
@@ -21,6 +23,7 @@ use itertools::Itertools;
 use crate::code;
 pub use case::Case;
 pub use claims::{Claim, Sight};
+pub use holders::{Design, Drops, release, silence};
 pub use search::search;
 pub use timed::{Field, agree, decide, declare, impose, race};
 pub use turn::turn;

@@ -2,8 +2,10 @@
 
 use skidline_model::check::Sight::*;
 use skidline_model::check::{
-    Case, Claim, Field, Vote, agree, decide, declare, impose, race, search, walk,
+    Case, Claim, Design, Drops, Field, Sight, Vote, agree, decide, declare, impose, race, release,
+    search, walk,
 };
+use skidline_sync::MAX_SEATS;
 use skidline_sync::wire::minority;
 
 macro_rules! sound {
@@ -112,3 +114,67 @@ sizes! { no_delay_is_imposed: impose, most_liars => [Drop, Debt, Strike];
     eight: 8 x 2_000
 }
 sizes! { nor_does_one_buy_time: declare, |it| it => [ShorterDeadline]; eight: 8 x 20_000 }
+
+/// Runs `design` for each number of seats from `fewest` up. Larger fields get fewer of the `runs` that four seats get.
+fn all_sizes(fewest: usize, design: impl Fn(usize) -> Option<Design>, runs: u64, sights: &[Sight]) {
+    for (seats, design) in (fewest..=MAX_SEATS).filter_map(|it| Some((it, design(it)?))) {
+        print!("{seats} seats: ");
+        let runs = runs * 16 / seats.max(4).pow(2) as u64;
+        release(design, FRESH..FRESH + runs).assert_sound(if seats > 3 { sights } else { &[] });
+    }
+}
+
+macro_rules! designs {
+    ($($name:ident: $fewest:literal, $design:expr, $runs:literal => $sights:expr;)*) => {
+        mod release {
+            use super::*;
+            $(
+                #[test]
+                #[ignore = "takes many seconds"]
+                fn $name() {
+                    all_sizes($fewest, $design, $runs, &$sights);
+                }
+            )*
+        }
+    };
+}
+
+fn words(seats: usize) -> Design {
+    Design::on_words(seats).liars(usize::from(seats >= 4))
+}
+
+fn holders(seats: usize) -> Design {
+    Design::on_holders(seats).liars(usize::from(seats >= 4))
+}
+
+/// Among an odd number both sides of a fork can settle, whatever the rules.
+fn fork(seats: usize, design: Design) -> Option<Design> {
+    seats.is_multiple_of(2).then(|| design.forking())
+}
+
+const ALL: [Sight; 6] = [Drop, OnHolders, Kept, Readmission, Resumption, Removal];
+const BUT_ONE: Drops = Drops::ByAllButOne;
+const QUORUM: Drops = Drops::ByAQuorum;
+
+designs! {
+    on_words: 2, |it| Some(words(it)), 60_000 => [Readmission, Resumption, Removal];
+    on_words_with_the_most_liars: 3, |it| Some(words(it).liars(minority(it))), 20_000 => [Strike];
+    on_words_with_a_fork: 4, |it| fork(it, words(it)), 60_000 => [Strike];
+
+    on_holders: 2, |it| Some(holders(it)), 100_000 => ALL;
+    on_holders_with_no_liar: 4, |it| Some(holders(it).liars(0)), 60_000 => ALL;
+    on_holders_with_the_most_liars: 3, |it| Some(holders(it).liars(minority(it))), 60_000 => [Kept];
+    on_holders_with_a_fork: 4, |it| fork(it, holders(it)), 100_000 => [OnHolders, Kept];
+    on_holders_at_full_scale: 2, |it| Some(holders(it).at_full_scale()), 6_000 => [OnHolders, Kept];
+
+    with_drops_by_all_but_one: 6, |it| Some(holders(it).drops(BUT_ONE)), 150_000 => [Outvoted, Kept];
+    and_no_liar: 6, |it| Some(holders(it).drops(BUT_ONE).liars(0)), 60_000 => [Outvoted, Kept];
+    and_the_most_liars: 6, |it| Some(holders(it).drops(BUT_ONE).liars(minority(it))), 60_000 => [Outvoted];
+    and_a_fork: 6, |it| fork(it, holders(it).drops(BUT_ONE)), 150_000 => [Outvoted, OnHolders];
+    and_at_full_scale: 6, |it| Some(holders(it).drops(BUT_ONE).at_full_scale()), 6_000 => [Outvoted];
+
+    // Among fewer than eight that is the same rule.
+    with_drops_by_a_quorum: 8, |it| Some(holders(it).drops(QUORUM)), 150_000 => [Outvoted, Kept];
+    or_the_most_liars: 8, |it| Some(holders(it).drops(QUORUM).liars(minority(it))), 60_000 => [Outvoted];
+    or_a_fork: 8, |it| fork(it, holders(it).drops(QUORUM)), 150_000 => [Outvoted, OnHolders];
+}

@@ -15,7 +15,7 @@ use model::check;
 #[allow(unused, clippy::all)]
 mod code {
     include!(concat!(env!("OUT_DIR"), "/code.rs"));
-    pub use self::roll::{Roll, Rules, history::History, verdict::*};
+    pub use self::roll::{Roll, Rules, SeatState, history::History, verdict::*};
     pub use self::{accord::Accord, agreement::*, checkpoints::*, halts::*, line::*, witness::*};
 
     pub fn keeps(mutant: &str) -> bool {
@@ -24,7 +24,8 @@ mod code {
 }
 
 use check::{
-    Case, Claim, Field, Findings, Vote, agree, decide, declare, impose, race, search, turn, walk,
+    Case, Claim, Design, Drops, Field, Findings, Vote, agree, decide, declare, impose, race,
+    release, search, silence, turn, walk,
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -99,7 +100,62 @@ fn a_false_delay(claim: Claim) -> Findings {
     declare(Field::of(8).only(claim), 0..2000)
 }
 
+fn runs_of(design: Design) -> impl Fn(Claim) -> Findings {
+    move |claim| release(design.only(claim), 0..60_000)
+}
+
+fn words(seats: usize, liars: usize) -> impl Fn(Claim) -> Findings {
+    runs_of(Design::on_words(seats).liars(liars))
+}
+
+fn holders(seats: usize, liars: usize) -> impl Fn(Claim) -> Findings {
+    runs_of(Design::on_holders(seats).liars(liars))
+}
+
+fn all_but_one(seats: usize) -> Design {
+    Design::on_holders(seats).drops(Drops::ByAllButOne)
+}
+
 mutants! {
+    stranger_counts_itself breaks SettledIsFinal in words(4, 1);
+    removals_ignored breaks SettledIsFinal in words(7, 1);
+    old_life_counts breaks SettledIsFinal in words(4, 1);
+    longer_log_counts breaks SettledIsFinal in words(4, 1);
+    old_reports_will_do breaks SettledIsFinal in words(4, 1);
+    heir_halts_at_once breaks SettledIsFinal in words(4, 1);
+    holding_is_enough breaks SettledIsFinal in words(4, 1);
+    heirs_wait_for_one_another breaks NoDeadlock in words(4, 0);
+    word_after_halt breaks SettledIsFinal in words(4, 1);
+    heir_takes_any_side breaks SettledIsFinal in runs_of(Design::on_words(4).forking());
+
+    acks_after_halt breaks SettledIsFinal in holders(4, 1);
+    acks_without_limit breaks SettledIsFinal in holders(4, 1);
+    acks_of_any_stream breaks SettledIsFinal in holders(4, 1);
+    no_print breaks SettledIsFinal in runs_of(Design::on_holders(4).forking());
+    one_holder_fewer breaks SettledIsFinal in holders(4, 1);
+    drops_on_holders breaks SettledIsFinal in holders(4, 1);
+    nothing_need_be_firm breaks SettledIsFinal in runs_of(Design::on_holders(4).forking());
+    halt_names_no_life breaks NoDeadlock in holders(5, 0);
+ halt_holds_too_little breaks SettledIsFinal in holders(4, 1);
+    nothing_kept breaks NoDeadlock in holders(4, 1);
+    kept_by_verdicts breaks NoDeadlock in holders(4, 1);
+    acks_ignored breaks SettledIsFinal in holders(4, 1);
+    others_acks_ignored breaks SettledIsFinal in holders(8, 3);
+    kept_before_halts breaks SettledIsFinal in holders(4, 1);
+    vote_without_cells breaks NoDeadlock in holders(4, 1);
+    no_complaint_of_acks breaks NoDeadlock in holders(5, 1);
+    keeps_past_drops breaks NoDeadlock in holders(4, 1);
+    deciding_is_enough breaks SettledIsFinal in holders(6, 1);
+    any_presence_will_do breaks SettledIsFinal in holders(6, 1);
+
+
+    jury_under_a_quorum breaks ADropTakesAQuorum in holders(8, 1);
+    judges_off_the_jury breaks SettledIsFinal in holders(8, 1);
+    own_verdict_decides breaks NoDeadlock in runs_of(all_but_one(6).liars(1));
+    one_of_any_jury_is_outvoted breaks ADropTakesAQuorum in runs_of(all_but_one(6));
+    firm_as_if_nobody_were_outvoted breaks SettledIsFinal in runs_of(all_but_one(6).forking());
+    nobody_is_outvoted breaks NoStrikeIsNeeded in |_| silence(all_but_one(8), 2, 0);
+
     one_lacked breaks HadCounts in struck_juror;
     own_word breaks OneRoll in struck_juror;
     strike_unnoticed breaks OneRoll in struck_juror;

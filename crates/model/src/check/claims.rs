@@ -20,6 +20,10 @@ pub enum Claim {
     SettledIsFinal,
     /// An input is dropped only if every honest juror lacked it.
     HadCounts,
+    /// It takes as many jurors' word as a quorum has, or that of all. So a quorum's honest seats are among them.
+    ADropTakesAQuorum,
+    /// Verdicts alone decide the inputs of seats that have fallen silent.
+    NoStrikeIsNeeded,
     /// No honest voter backs a ruling that none of them would have accepted.
     GoodReason,
     /// A quorum that is honest and timely decides, and before its rounds cease to be promising.
@@ -54,6 +58,13 @@ pub enum Sight {
     Spared,
     Readmission,
     Resumption,
+    Removal,
+    /// A frame is released that has too few words.
+    OnHolders,
+    /// A strike has every input count in some frames.
+    Kept,
+    /// An input is dropped though a juror had it.
+    Outvoted,
     Decision,
     /// A voter locks on one value, and later on another.
     ChangedLock,

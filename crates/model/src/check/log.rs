@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use skidline_sync::wire::{JoinRequest, Ruling, Signed, Terms};
+use skidline_sync::wire::{JoinRequest, Ruling, Signed, Term, Terms};
 use skidline_sync::{Bytes, Frame, Hash, Life, PerSeat, Seat, Seats, Time};
 
 use super::code::Halts;
@@ -25,6 +25,11 @@ pub struct Entry {
 /// The ruling that starts a race with everyone in it.
 pub fn start() -> Ruling {
     Ruling::Start { lives: PerSeat::from_fn(|_| Some(Life::default())), setup: Hash::default() }
+}
+
+pub fn admission(seat: Seat, term: Term) -> Ruling {
+    let body = JoinRequest { life: Life::default(), term, setup: Hash::default() };
+    Ruling::Admit(Signed { seat, body, signature: Bytes([0; 64]) })
 }
 
 impl World {
@@ -76,9 +81,8 @@ impl World {
     /// The new life first catches up with the fewest honest seats that could have admitted it.
     pub fn restart(&mut self, case: &Case, seat: Seat) {
         let term = self.lineup.next_term(seat).expect("no run uses up the terms");
-        let body = JoinRequest { life: Life::default(), term, setup: Hash::default() };
         self.streams.insert((seat, term), Arc::default());
-        self.rule(Ruling::Admit(Signed { seat, body, signature: Bytes([0; 64]) }));
+        self.rule(admission(seat, term));
         self.restarted = true;
         let mut peer = Peer::new(seat, &self.lineup, self.log.len(), INTERVAL);
         for voter in self.alive().without(seat).iter().take(case.quorum() - case.liars.len()) {

@@ -26,12 +26,12 @@ const FOR_EVER: Tick = 1440;
 
 /// Looks for two entries that could be assembled. Voters also give up at will, as nothing may rest on that.
 pub fn agree(field: Field, seeds: Range<u64>) -> Findings {
-    sample(field, seeds, |rng, run| Height::new(field, rng, run, Plan::to_fork).play())
+    sample(field.only, seeds, |rng, run| Height::new(field, rng, run, Plan::to_fork).play())
 }
 
 /// Looks for a timely voter that doesn't decide while its rounds are promising.
 pub fn decide(field: Field, seeds: Range<u64>) -> Findings {
-    sample(field, seeds, |rng, run| Height::new(field, rng, run, Plan::to_stall).play())
+    sample(field.only, seeds, |rng, run| Height::new(field, rng, run, Plan::to_stall).play())
 }
 
 #[derive(Clone, Debug)]

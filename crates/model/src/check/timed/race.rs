@@ -34,7 +34,7 @@ const PATIENCE: Tick = 480;
 /// Runs a race in which the liars do their worst, and then fall silent.
 pub fn race(field: Field, seeds: Range<u64>) -> Findings {
     let grid = Grid::new(Seats::first(field.seats));
-    sample(field, seeds, |rng, run| Race::new(field, &grid, rng, run).play())
+    sample(field.only, seeds, |rng, run| Race::new(field, &grid, rng, run).play())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

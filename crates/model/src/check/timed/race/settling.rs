@@ -32,8 +32,11 @@ impl Race {
             let first = settled.digests.entry(roll.frame()).or_insert(roll.digest());
             self.run.require(Claim::SettledIsFinal, *first == roll.digest());
         }
-        let is_free = !racer.peer.halts.is_stopped() || !keeps("halted_peer_gives_its_word");
-        if let Some(roll) = racer.peer.history.at(racer.promised()).filter(|_| is_free) {
+        // A racer may have yet to halt, and then does so no earlier than this.
+        let halt = racer.peer.halts.of(me).filter(|_| keeps("halted_peer_gives_its_word"));
+        if let Some(roll) =
+            racer.peer.history.at(racer.promised().min(halt.unwrap_or(Frame::NEVER)))
+        {
             let word = Word::Decided(me, roll.frame(), roll.digest());
             self.lines.send(me, word, &mut self.rng);
         }

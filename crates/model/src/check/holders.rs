@@ -1,0 +1,134 @@
+//! When a frame goes to the game, with any cuts, crashes, restarts and strikes. It has no clocks.
+//!
+//! It runs today's rule, which waits for words, and those of `journal/holders.md` and `journal/drops.md`, which the
+//! library has yet to get. So it decides inputs itself, and leaves the rest to the library's `Roll`, `Lineup` and `Halts`.
+//! A ruling is made as soon as a quorum would accept it. Every run without a fork ends in a calm, and must come through.
+
+mod calm;
+mod dice;
+mod fate;
+mod heir;
+mod process;
+mod signed;
+mod strike;
+mod world;
+
+use std::ops::Range;
+
+use skidline_sync::wire::Deadlines;
+use skidline_sync::{Seat, Seats};
+
+use super::sample::sample;
+use super::{Claim, Findings, code};
+use dice::Dice;
+use signed::{BASE, Step};
+use world::World;
+
+/// How many jurors must lack an input for it to be dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Drops {
+    ByAll,
+    /// While the jury is larger than a quorum.
+    ByAllButOne,
+    ByAQuorum,
+}
+
+/// The rules of a race, and what may happen in it.
+#[derive(Clone, Copy, Debug)]
+pub struct Design {
+    seats: usize,
+    liars: usize,
+    releases_on_holders: bool,
+    spares_poor_lines: bool,
+    drops: Drops,
+    /// Whether a liar signs two streams.
+    forks: bool,
+    /// How far an acknowledgement reaches beyond its word.
+    reach: i32,
+    /// The most cells that a seat signs before the calm.
+    frames: i32,
+    /// The one claim to check, if not all.
+    only: Option<Claim>,
+}
+
+impl Design {
+    /// Today's rules, over a few frames.
+    pub fn on_words(seats: usize) -> Design {
+        Design {
+            seats,
+            liars: 0,
+            releases_on_holders: false,
+            spares_poor_lines: false,
+            drops: Drops::ByAll,
+            forks: false,
+            reach: 2,
+            frames: 8,
+            only: None,
+        }
+    }
+
+    /// Release on holders, with poor lines off the jury. Acknowledgements reach only two frames, so that runs come to that limit.
+    pub fn on_holders(seats: usize) -> Design {
+        Design { releases_on_holders: true, spares_poor_lines: true, ..Design::on_words(seats) }
+    }
+
+    pub fn liars(self, liars: usize) -> Design {
+        Design { liars, ..self }
+    }
+
+    pub fn drops(self, drops: Drops) -> Design {
+        Design { drops, ..self }
+    }
+
+    pub fn forking(self) -> Design {
+        Design { liars: 1, forks: true, ..self }
+    }
+
+    /// With the real reach of an acknowledgement, and frames enough for drops alone to suspend a seat.
+    pub fn at_full_scale(self) -> Design {
+        Design { reach: Deadlines::LONGEST, frames: 100, ..self }
+    }
+
+    pub fn only(self, claim: Claim) -> Design {
+        Design { only: Some(claim), ..self }
+    }
+}
+
+/// Makes one run of `design` for each seed, up to the first that breaks a claim.
+pub fn release(design: Design, seeds: Range<u64>) -> Findings {
+    sample(design.only, seeds, |rng, run| {
+        let mut dice = Dice::new(design, rng);
+        let mut world = World::new(design, dice.opening(), run);
+        for step in dice.steps() {
+            world.take(step);
+        }
+        // The two sides of a fork find the proof, and the race is void.
+        if !design.forks {
+            world.calm();
+        }
+        world.run
+    })
+}
+
+/// So many seats fall silent in one frame. The last input of the first has reached only `had` of the rest by their deadlines.
+pub fn silence(design: Design, silent: usize, had: usize) -> Findings {
+    sample(design.only, 0..1, |_, run| {
+        let mut world = World::new(design, Default::default(), run);
+        let (all, gone) = (Seats::first(design.seats), Seats::first(silent));
+        let (late, rest) = (Seats::first(1), all - gone);
+        let lucky: Seats = rest.iter().take(had).collect();
+        let flow = |by: Seats, of| [Step::Sign(by.into(), 1), Step::Give(of, by.into(), 1)];
+        let last = [Step::Give(late, lucky.into(), 1)];
+        let before = [flow(all, all), flow(all, all), flow(all, all - late)];
+        let crashes = gone.iter().map(|it: Seat| Step::Crash(Seats::from(it).into()));
+        let after = [flow(rest, rest); 3].into_iter().flatten();
+        for step in before.into_iter().flatten().chain(last).chain(crashes).chain(after) {
+            world.take(step);
+        }
+        world.calm();
+        let is_through = world.settled_up_to() > BASE + 3;
+        world.run.require(Claim::NoDeadlock, is_through);
+        world.run.require(Claim::NoStrikeIsNeeded, world.public.log().lineup.turn() == 0);
+        world.run
+    })
+}

@@ -1,0 +1,138 @@
+//! The calm: the liars fall silent, the living hear one another, and every timer runs out.
+
+use itertools::Itertools;
+use skidline_sync::wire::quorum;
+use skidline_sync::{Frame, Seat, Seats};
+
+use super::fate::Fate;
+use super::process::Process;
+use super::signed::{FARTHEST_VERDICT, Group, Held, PerStream};
+use super::strike::{Strike, Voter};
+use super::world::World;
+use crate::check::Claim;
+
+/// Rounds after which a calm that still has something to do is going round in circles.
+const MOST_ROUNDS: usize = 80;
+
+const ALL: Group = Group([Seats::ALL; 2]);
+
+impl World {
+    /// Runs on until every game has a frame beyond all that was signed before, or nothing more can happen.
+    pub fn calm(&mut self) {
+        self.run.tell(|| "the calm".into());
+        let signed = self.public.streams.0.iter().flatten().map(|it| it.signed());
+        let mut due = signed.max().expect("there are seats");
+        (self.public.limit, self.public.obliging) = (due + 1, Seats::NONE);
+        for _ in 0..MOST_ROUNDS {
+            self.spread();
+            if self.is_over() || self.voters().all(|it| it.released >= self.public.limit) {
+                return;
+            }
+            due = (due + 1).min(self.public.limit + FARTHEST_VERDICT);
+            if !self.sign_up_to(due) && !self.record() && !self.resume() && !self.deliberate() {
+                break;
+            }
+        }
+        let is_owed = self.has_good_quorum();
+        self.run.require(Claim::NoDeadlock, !is_owed);
+    }
+
+    /// Everyone gets the log, the namings, and all cells and reports that the living have.
+    fn spread(&mut self) {
+        self.learn(ALL);
+        let (living, seats) = (self.among(ALL), Seats::first(self.public.design.seats));
+        let mut held = PerStream::<Held>::default();
+        for (&index, seat, term) in itertools::iproduct!(&living, seats, 0..2) {
+            held[seat][usize::from(term)].0 |= self.processes[index].held((seat, term)).0;
+        }
+        for &index in &living {
+            let can_be_had =
+                |(seat, term): (Seat, u8), frame| held[seat][usize::from(term)].has(frame);
+            self.processes[index].decide(&self.public);
+            while self.processes[index].fetch(&self.public, (seats, i32::MAX / 2), can_be_had) {
+                self.processes[index].decide(&self.public);
+            }
+        }
+        self.name(Seats::NONE, ALL);
+        // A new process takes one round to come past its last life, one to free another, and one more for that to be heard.
+        for _ in 0..if living.iter().all(|&it| self.processes[it].heir.is_past) { 1 } else { 3 } {
+            self.exchange(ALL, ALL, false);
+            living.iter().for_each(|&index| self.attend(index));
+        }
+    }
+
+    /// Says whether anyone signed.
+    fn sign_up_to(&mut self, due: Frame) -> bool {
+        let cells =
+            |it: &World| it.public.streams.0.iter().flatten().map(|it| it.cells.len()).sum();
+        let before: usize = cells(self);
+        self.among(ALL).into_iter().for_each(|index| self.sign(index, due));
+        cells(self) > before
+    }
+
+    fn voters(&self) -> impl Iterator<Item = &Process> {
+        self.processes.iter().filter(|it| it.is_alive && self.is_voter(it))
+    }
+
+    /// Whether the race is owed an end. A new process that can't hear a quorum doesn't count, unless all are there.
+    fn has_good_quorum(&self) -> bool {
+        let members = self.public.log().lineup.members();
+        let living: Seats = self.voters().map(|it| it.seat).collect();
+        let free: Seats = self.voters().filter(|it| it.heir.is_past).map(|it| it.seat).collect();
+        let good = if living == members { living } else { free };
+        let rolls = self.voters().map(|it| it.present(&self.public).members());
+        rolls.chain([members]).all(|it| (good & it).len() >= quorum(it.len()))
+    }
+
+    /// Strikes, or else names the seats that a quorum complains of. Says whether it came to either.
+    fn deliberate(&mut self) -> bool {
+        for liar in self.opening.liars.filter(|it| self.halts.iter().all(|halt| halt.0 != it)) {
+            let halt = self.false_halt().filter(|_| !self.named.is_empty());
+            self.halts.extend(halt.map(|it| (liar, it)));
+        }
+        let (public, named, quorum) = (&self.public, self.named, self.public.log().lineup.quorum());
+        let halts = self.halts.iter().copied().sorted().dedup_by(|a, b| a.0 == b.0).collect_vec();
+        let voters = self.voters().filter_map(|process| {
+            Some(Voter {
+                public,
+                process,
+                own: process.halt?,
+                others: &halts,
+                sure: process.sure(public),
+            })
+        });
+        let voters = voters.collect_vec();
+        let accepts = |voter: &Voter, it: &Strike| {
+            let next = voter.prospects(it.halted).nth((it.after - it.halted) as usize);
+            next.is_some_and(|next| voter.allows(it, &next, named))
+        };
+        let is_carried = |it: &Strike| voters.iter().filter(|by| accepts(by, it)).count() >= quorum;
+        let carried =
+            voters.iter().filter_map(|it| it.proposal(named)).find(|it| is_carried(&it.0));
+        if let Some((strike, next)) = carried {
+            self.strike(strike, next.roll.active());
+            return true;
+        }
+        let complaints = match named.is_empty() {
+            true => self.voters().map(|it| self.lost(it)).collect_vec(),
+            false => voters.iter().map(|it| it.missing(named)).collect_vec(),
+        };
+        self.run.tell(|| format!("halts {halts:?}, and complaints of {complaints:?}"));
+        let is_named = |seat| complaints.iter().filter(|it| it.contains(seat)).count() >= quorum;
+        self.named = named | Seats::ALL.filter(is_named);
+        self.named != named
+    }
+
+    /// Every silent seat, if the next frame of `process` waits for one.
+    fn lost(&self, process: &Process) -> Seats {
+        let (roll, public) = (process.present(&self.public), &self.public);
+        let is_signing = |seat| {
+            self.voters().any(|it| Some(it.id()) == roll.term(seat).map(|term| (seat, term)))
+        };
+        let silent = roll.active().filter(|seat| !is_signing(seat));
+        let waits = |seat| matches!(process.bench(public, None).fate(&roll, seat), Fate::Open(of) if !(of & silent).is_empty());
+        let is_stuck =
+            roll.frame() < public.limit && !roll.stands_still() && roll.active().iter().any(waits);
+        if is_stuck { silent } else { Seats::NONE }
+    }
+}

@@ -1,0 +1,68 @@
+//! The small cases of releasing frames, and of drops. `long.rs` has the larger ones.
+
+use skidline_model::check::Drops::*;
+use skidline_model::check::Sight::*;
+use skidline_model::check::{Claim, Design, release, silence};
+use skidline_sync::MAX_SEATS;
+use skidline_sync::wire::{minority, quorum};
+
+fn lone_liar(design: fn(usize) -> Design, seats: usize) -> Design {
+    design(seats).liars(usize::from(seats >= 4))
+}
+
+#[test]
+fn words_make_a_frame_final() {
+    for seats in 2..=MAX_SEATS {
+        release(lone_liar(Design::on_words, seats), 0..300).assert_sound(&[Strike]);
+    }
+}
+
+#[test]
+fn so_do_holders() {
+    release(Design::on_holders(2), 0..300).assert_sound(&[Kept]);
+    for seats in 3..=MAX_SEATS {
+        release(lone_liar(Design::on_holders, seats), 0..300).assert_sound(&[OnHolders, Kept]);
+    }
+}
+
+#[test]
+fn whoever_may_be_outvoted() {
+    for drops in [ByAllButOne, ByAQuorum] {
+        let design = Design::on_holders(8).drops(drops);
+        release(design.liars(1), 0..300).assert_sound(&[OnHolders, Kept, Outvoted]);
+        release(design.liars(minority(8)), 0..300).assert_sound(&[OnHolders, Kept]);
+    }
+}
+
+#[test]
+fn only_one_side_of_a_fork_settles_among_an_even_number() {
+    for seats in (4..=MAX_SEATS).step_by(2) {
+        release(Design::on_words(seats).forking(), 0..300).assert_sound(&[Strike]);
+        release(Design::on_holders(seats).forking(), 0..300).assert_sound(&[OnHolders]);
+    }
+}
+
+/// This is X5. It shows that the model finds what there is to find.
+#[test]
+fn both_can_among_five() {
+    release(Design::on_words(5).forking(), 0..10_000).assert_breaks(Claim::SettledIsFinal);
+}
+
+/// The table of `journal/drops.md`.
+#[test]
+fn silent_seats_need_a_strike_just_if_their_own_verdicts_would_tip_the_jury() {
+    for (seats, drops) in itertools::iproduct!(4..=MAX_SEATS, [ByAll, ByAllButOne, ByAQuorum]) {
+        let beyond = (seats - 1).saturating_sub(quorum(seats));
+        let outvoted = beyond.min([0, 1, seats][drops as usize]);
+        for silent in 1..=seats - quorum(seats) {
+            for had in 0..=seats - silent {
+                let found = silence(Design::on_holders(seats).drops(drops), silent, had);
+                let is_tipped = had <= outvoted && had + silent - 1 > outvoted;
+                match silent - 1 > outvoted || is_tipped {
+                    true => found.assert_breaks(Claim::NoStrikeIsNeeded),
+                    false => found.assert_sound(&[Drop]),
+                }
+            }
+        }
+    }
+}
