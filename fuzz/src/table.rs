@@ -62,6 +62,9 @@ pub fn key(seat: Seat) -> SecretKey {
     SecretKey::from_seed([seat.into(); 32])
 }
 
+/// Of the seat that restarts.
+pub const SECOND_LIFE: Life = Bytes([0xee; _]);
+
 pub fn first_life(seat: Seat) -> Life {
     Bytes([seat.into(); _])
 }
@@ -80,8 +83,8 @@ fn session(roster: &Roster, seat: Seat, life: Life, last: Frame, now: Time) -> S
 impl Table {
     pub fn new(race: &str, seats: usize, last: Frame) -> Table {
         let keys: Vec<_> = Seats::first(seats).iter().map(|seat| key(seat).public()).collect();
-        let (roster, now) =
-            (Roster::that_can_run_twice(race, &keys).expect("good keys"), Time(1_000_000));
+        let lives: Vec<_> = Seats::first(seats).iter().map(first_life).collect();
+        let (roster, now) = (Roster::new(race, &keys, &lives).expect("good keys"), Time(1_000_000));
         let start = |seat| session(&roster, seat, first_life(seat), last, now);
         let sessions = roster.seats().iter().map(start).collect();
         let (dead, overheard, in_flight) = Default::default();
@@ -114,8 +117,7 @@ impl Table {
         if phase == Phase::Rejoining {
             table.dead.insert(seat(1));
             table.run_to(Frame(165));
-            table.sessions[1] =
-                session(&table.roster, seat(1), Bytes([0xee; _]), FINISH, table.now);
+            table.sessions[1] = session(&table.roster, seat(1), SECOND_LIFE, FINISH, table.now);
             table.dead = Seats::NONE;
             table.step();
         }

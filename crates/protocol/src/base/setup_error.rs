@@ -1,6 +1,6 @@
 //! Why a peer may not race.
 
-use crate::{PROTOCOL_VERSION, Roster};
+use crate::{BadRanking, PROTOCOL_VERSION, Roster};
 
 /// Why a session could not be made.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -8,9 +8,19 @@ pub enum SetupError {
     /// `Setup::key` has no seat.
     #[error("the key is not in the roster")]
     NotInRoster,
+    /// The roster was read from a file that names no first lives.
+    #[error(
+        "the roster has no \"first_lives\", so its race could be run twice and have two results. Each process must \
+         first announce a life, for the roster to list in seat order: see `draw_first_life`, `skidline_draw_life` \
+         in C, `Race.DrawLife` in C#, or `skidline peer --announce`"
+    )]
+    NoFirstLives,
     /// A value of `Setup::config` is out of its range.
     #[error("bad settings: {0}")]
     Config(&'static str),
+    /// The [teams](crate::Details::teams) of the game's starting state don't fit the roster.
+    #[error(transparent)]
+    Teams(BadRanking),
     /// The roster names another [version](PROTOCOL_VERSION) of the protocol.
     #[error(
         "this race is for version {roster} of the protocol, and this program speaks version {PROTOCOL_VERSION}"

@@ -13,11 +13,8 @@ from ..record import S, only
 
 def check_all_disks(r):
     r.hold("P10 started twice", len(r.starts) <= 1, f"{len(r.starts)} starts")
-    if "first_lives" in r.roster:
-        r.hold("P33 started twice", len(r.starts) <= 1)
-    disks = {note["disk"] for note in r.of("start")}
-    has_notes = disks & {"keep", "torn"} and not disks & {"old", "empty"}
-    if has_notes or r.case.start_within and not r.case.shimmed:
+    r.hold("P33 started twice", len(r.starts) <= 1)
+    if r.case.start_within and not r.case.shimmed:
         r.hold("P34 started twice", len(r.starts) <= 1)
     if r.case.owed and r.stayers:
         why = sorted({e["why"] for e in r.lines("blocked")})[:2]
@@ -91,7 +88,7 @@ def coasted_over(r, seat):
     if quits[0]["t"] > r.first_settled.get(crossed, r.ended) + S:
         return False
     rulings = (entry["body"]["ballot"]["precommit"] for entry in next(iter(r.results.values()))["log"])
-    return not any(seat == kept for it in rulings if "record" in it for kept, _ in it["record"]["finishers"])
+    return not any(seat == kept["seat"] for it in rulings if "record" in it for kept in it["record"]["finishers"])
 
 
 def check_against_the_race(r):
