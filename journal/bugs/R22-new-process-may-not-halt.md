@@ -15,6 +15,8 @@ and helps only if they sign it in the half second between the admission and thei
 Since a new process goes by reports from after its admission, the same happens with no link missing, if those that it needs die within a round trip of that. Just before it, they would have left no quorum to admit it.
 Among three it needs both others, so one is enough. The search met that: a seat was paused for good after its vote for the admission, and before its first report with it (`one-of-three-stops-as-another-is-let-in`).
 
+Since [W40](W40-a-restart-undoes-a-settled-frame.md) such a process gives no word either, and racing on doesn't free it. Signed words now do, through a relay.
+
 ## Tests
 R22 in `crates/lab/tests/bugs/known_issues.rs`, which is expected to fail.
 
