@@ -146,6 +146,7 @@ mutants! {
     no_complaint_of_acks breaks NoDeadlock in holders(5, 1);
     keeps_past_drops breaks NoDeadlock in holders(4, 1);
     deciding_is_enough breaks SettledIsFinal in holders(6, 1);
+    #[ignore] heir_skips_streams breaks NoDeadlock in |claim| release(Design::on_holders(4).only(claim), 0..400_000);
     any_presence_will_do breaks SettledIsFinal in holders(6, 1);
 
 

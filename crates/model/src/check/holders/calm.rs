@@ -45,6 +45,10 @@ impl World {
         for (&index, seat, term) in itertools::iproduct!(&living, seats, 0..2) {
             held[seat][usize::from(term)].0 |= self.processes[index].held((seat, term)).0;
         }
+        // A new process finds out from these what it has to ask for.
+        if living.iter().any(|&it| !self.processes[it].heir.is_past) {
+            self.exchange(ALL, ALL, false);
+        }
         for &index in &living {
             let can_be_had =
                 |(seat, term): (Seat, u8), frame| held[seat][usize::from(term)].has(frame);
@@ -75,13 +79,17 @@ impl World {
     }
 
     /// Whether the race is owed an end. A new process that can't hear a quorum doesn't count, unless all are there.
+    ///
+    /// Nor is it if every honest voter of some ruling has gone since. A quorum that had not restarted would have one.
     fn has_good_quorum(&self) -> bool {
         let members = self.public.log().lineup.members();
         let living: Seats = self.voters().map(|it| it.seat).collect();
         let free: Seats = self.voters().filter(|it| it.heir.is_past).map(|it| it.seat).collect();
         let good = if living == members { living } else { free };
         let rolls = self.voters().map(|it| it.present(&self.public).members());
+        let is_alive = |id| self.processes.iter().any(|it| it.is_alive && it.id() == id);
         rolls.chain([members]).all(|it| (good & it).len() >= quorum(it.len()))
+            && self.vouchers.iter().all(|voters| voters.iter().copied().any(is_alive))
     }
 
     /// Strikes, or else names the seats that a quorum complains of. Says whether it came to either.

@@ -208,6 +208,14 @@ impl Dice {
                         Sign(all, 5),
                         Give(seats - thin, all, ample),
                     ]);
+                    for heir in self.mortal.into_iter().filter(|_| chance(&mut self.rng, 50)) {
+                        plot.extend([
+                            Launch(heir),
+                            Admit(heir),
+                            Learn(all),
+                            Give(seats - thin, new, ample),
+                        ]);
+                    }
                     return;
                 }
                 plot.extend([

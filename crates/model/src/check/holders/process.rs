@@ -140,11 +140,21 @@ impl Process {
         can_be_had: impl Fn(StreamId, Frame) -> bool,
     ) -> bool {
         let (roll, log, before) = (self.present(public), self.log(public), self.held);
-        let wanted =
-            PerSeat::from_fn(|it| seats.contains(it).then(|| self.follows(public, &roll, it)));
+        let mut wanted =
+            Vec::from_iter(seats.iter().map(|it| (it, self.follows(public, &roll, it))));
+        // A new process has to compare prints, also of cells that it would skip.
+        for its in self.words(public).filter(|_| !self.heir.is_past && keeps("heir_skips_streams"))
+        {
+            let Some((word, _)) = its.word.filter(|it| it.0 <= self.frame()) else { continue };
+            let then = self.after(public, word);
+            for seat in seats {
+                let own = self.follows(public, &then, seat);
+                wanted.extend((Some(own) < its.acknowledged[seat]).then_some((seat, own)));
+            }
+        }
         let is_known =
             |it: &Cell| it.mark.ready.iter().all(|(seat, term)| term <= log.latest(seat));
-        for (seat, (term, held)) in seats.iter().filter_map(|it| Some((it, wanted[it]?))) {
+        for (seat, (term, held)) in wanted {
             let id = (seat, term);
             let comes = |&frame: &Frame| {
                 public.stream(id).cell(frame, self.side).is_some_and(is_known)
@@ -192,7 +202,7 @@ impl Process {
             log.latest(self.seat) <= self.term && log.lineup.members().contains(self.seat);
     }
 
-    /// Rule 1: a word, and what it holds of each seat that played in that frame and is still active. A halt ends both.
+    /// Rule 1: a word, and what it holds of each seat that played in that frame and is still active.  A halt ends its word.
     pub fn report(&self, public: &Public, is_presence: bool) -> Report {
         let halt = self.halt.filter(|_| keeps("word_after_halt"));
         let (present, frame) = (self.present(public), halt.map_or(self.frame(), |it| it.after));
@@ -202,11 +212,7 @@ impl Process {
         };
         let acknowledged = |seat: Seat| {
             let played = since(&roll, seat).is_some_and(|it| it <= frame);
-            let most = match halt.filter(|_| keeps("acks_after_halt")) {
-                Some(halt) => halt.holds[seat.index()].into(),
-                None if keeps("acks_without_limit") => design.reach,
-                None => design.frames,
-            };
+            let most = if keeps("acks_without_limit") { design.reach } else { design.frames };
             let (term, held) = follows(&roll, seat);
             (played || !keeps("acks_of_any_stream")).then_some((term, held.min(frame + most)))
         };
@@ -216,6 +222,7 @@ impl Process {
             side: self.side,
             height: self.height,
             is_presence,
+            is_stopped: self.is_stopped,
             word: self.heir.is_past.then(|| (frame, roll.digest())),
             held: PerSeat::from_fn(|seat| follows(&present, seat)),
             acknowledged: PerSeat::from_fn(|seat| acknowledged(seat).filter(|_| acknowledges)),
@@ -279,10 +286,12 @@ impl Process {
         if !design.releases_on_holders || !is_plain || roll.term(self.seat) != Some(self.term) {
             return None;
         }
+        let counts = |&(its, word): &(&Report, Frame)| {
+            (!its.is_stopped || !keeps("acks_after_halt")) && self.prints_alike(public, its, word)
+        };
         let (mut holders, played) =
             (PerSeat::from_fn(|_| words), roll.active() - decided.dropped());
-        for (its, word) in self.agreeing(public).filter(|it| self.prints_alike(public, it.0, it.1))
-        {
+        for (its, word) in self.agreeing(public).filter(counts) {
             let acknowledges = |seat| {
                 let is_same_spell =
                     since(&roll, seat) <= Some(word) || !keeps("acks_of_any_stream");

@@ -103,6 +103,8 @@ pub struct Report {
     pub height: usize,
     /// It has only a word.
     pub is_presence: bool,
+    /// Its sender knows a naming, so what it acknowledges serves only a new process.
+    pub is_stopped: bool,
     pub word: Option<(Frame, Digest)>,
     /// The term that it follows of each seat, and the frame up to which it needs nothing.
     pub held: PerSeat<(Term, Frame)>,

@@ -78,8 +78,9 @@ impl Process {
         let (roll, after) = (self.present(public), self.frame());
         let most = public.design.reach - i32::from(!keeps("halt_holds_too_little"));
         let holds = PerSeat::from_fn(|seat| {
-            let term = roll.term(seat).filter(|_| public.design.releases_on_holders);
-            term.map_or(0, |term| (self.held((seat, term)).after(after) - after).min(most) as u8)
+            let is_stated = roll.active().contains(seat) && public.design.releases_on_holders;
+            let held = if is_stated { self.follows(public, &roll, seat).1 } else { after };
+            (held - after).clamp(0, most) as u8
         });
         let term = if keeps("halt_names_no_life") { self.term } else { 0 };
         Halt { term: Reverse(term), after, holds: holds.0 }

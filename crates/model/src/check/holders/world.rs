@@ -13,6 +13,7 @@ use super::signed::{BASE, Group, Log, Public, Step};
 use super::strike::{Halt, Strike, Voter};
 use crate::check::log::{admission, start};
 use crate::check::sample::{Run, chance, one, pick, some};
+use crate::check::stream::StreamId;
 use crate::check::{Claim, Sight};
 
 /// How a run begins, and what its seats are inclined to.
@@ -41,6 +42,9 @@ struct Settled {
     height: usize,
 }
 
+/// Who had settled a frame that is undone, and the height of the first log by which anyone did.
+type Loss = (Seats, usize);
+
 pub struct World {
     pub public: Public,
     pub opening: Opening,
@@ -49,6 +53,8 @@ pub struct World {
     /// The namings of this turn, and every halt that an honest process has signed in it.
     pub named: Seats,
     pub halts: Vec<(Seat, Halt)>,
+    /// The honest voters of each ruling that names a frame. Only they are sure to hold the cells up to there.
+    pub vouchers: Vec<Vec<StreamId>>,
     settled: Vec<Settled>,
     rng: Rng,
     /// More has gone wrong than any rule withstands, so nothing more is claimed.
@@ -83,6 +89,7 @@ impl World {
             processes: Vec::new(),
             named: Seats::NONE,
             halts: Vec::new(),
+            vouchers: Vec::new(),
             settled: Vec::new(),
             is_excused: false,
             run,
@@ -148,7 +155,10 @@ impl World {
             }
             Step::Strike(choice) => {
                 let open = self.open_strikes(false);
-                if let Some(&(strike, active)) = open.get(choice % open.len().max(1)) {
+                if let Some((strike, active, voters)) =
+                    open.get(choice % open.len().max(1)).cloned()
+                {
+                    self.vouchers.push(voters);
                     self.strike(strike, active);
                 }
             }
@@ -293,10 +303,11 @@ impl World {
         let roll = process.at(frame).expect("it has decided that");
         let by = if process.term == 0 { process.seat.into() } else { Seats::ALL };
         if let Some(settled) = self.settled.get_mut((frame - BASE - 1) as usize) {
-            settled.by = settled.by | by;
-            if settled.digest != roll.digest() {
-                let (by, height) = (settled.by - by, settled.height.min(process.height));
-                self.judge_harm(by, height);
+            if settled.digest == roll.digest() {
+                settled.by = settled.by | by;
+            } else {
+                let loss = (settled.by, settled.height.min(process.height));
+                self.judge_loss(loss);
             }
             return;
         }
@@ -322,58 +333,59 @@ impl World {
         let (digest, played, has_drop) = (roll.digest(), roll.played(), !roll.dropped().is_empty());
         self.settled.push(Settled { digest, played, has_drop, by, height: process.height });
         let unknown = &public.log().strikes[process.log(public).strikes.len()..];
-        if unknown.iter().any(|it| !self.losers(it).is_empty()) {
-            self.judge_harm(by, process.height);
+        if unknown.iter().any(|it| self.loss(it).is_some()) {
+            self.judge_loss((by, process.height));
         }
     }
 
-    /// A frame that `by` had settled, with a log of that `height`, is undone by a strike since or by a fork.
-    fn judge_harm(&mut self, by: Seats, height: usize) {
-        let since = &self.public.log().strikes[self.public.logs[height].strikes.len()..];
+    /// A frame has been lost, to a strike that its games lacked or to a fork.
+    fn judge_loss(&mut self, loss: Loss) {
+        let since = &self.public.log().strikes[self.public.logs[loss.1].strikes.len()..];
         let struck = since.iter().fold(Seats::NONE, |all, it| all | it.out);
         let rolls = self.processes.iter().flat_map(|it| it.rolls().iter());
         let active = rolls.fold(Seats::ALL, |all, it| all & it.active()) - struck;
-        self.is_excused =
-            self.public.logs[height..].iter().any(|log| self.excuses(log, by, active));
+        self.is_excused = self.excuses(loss, active);
         self.run.require(Claim::SettledIsFinal, self.is_excused);
     }
 
-    /// The seats whose games have a frame that `strike` undoes.
-    fn losers(&self, strike: &Strike) -> Seats {
+    /// The first settled frame that `strike` undoes.
+    fn loss(&self, strike: &Strike) -> Option<Loss> {
         let is_undone = |&(frame, it): &(Frame, &Settled)| {
             strike.keeps(frame) && it.has_drop
                 || frame == strike.after + 1 && !(it.played & strike.out).is_empty()
         };
         let mut frames = (1..).map(|it| BASE + it).zip(&self.settled);
-        frames.find(is_undone).map_or(Seats::NONE, |it| it.1.by)
+        frames.find(is_undone).map(|(_, it)| (it.by, it.height))
     }
 
-    /// Whether the argument gives up a frame that only `by` have settled, if a strike leaves these seats `active`.
-    fn excuses(&self, log: &Log, by: Seats, active: Seats) -> bool {
-        let members = log.lineup.members();
+    /// Whether the argument gives up a frame, if a strike leaves these seats `active`.
+    fn excuses(&self, (by, height): Loss, active: Seats) -> bool {
         let (liars, restarted) = (self.opening.liars, Seats::ALL.filter(|it| self.lives(it) == 2));
-        let is_bearable = (liars & members).len() <= usize::from(members.len() >= 4);
-        let faulty = (members - active) | (liars | restarted) & members;
+        let has_too_many_faults = |log: &Log| {
+            let members = log.lineup.members();
+            let faulty = (members - active) | (liars | restarted) & members;
+            (liars & members).len() > usize::from(members.len() >= 4)
+                && faulty.len() > members.len() / 2
+        };
         let is_forgotten = restarted.len() >= 2 && (by - restarted).is_empty();
-        is_forgotten || !is_bearable && faulty.len() > members.len() / 2
+        is_forgotten || self.public.logs[height..].iter().any(has_too_many_faults)
     }
 
     /// Fails if a quorum could undo a settled frame, were everyone named now.
     fn look_for_harm(&mut self) {
-        let is_harmful = |&(strike, active): &(Strike, Seats)| {
-            let by = self.losers(&strike);
-            !by.is_empty() && !self.excuses(self.public.log(), by, active - strike.out)
+        let is_harmful = |&(strike, active, _): &(Strike, Seats, _)| {
+            self.loss(&strike).is_some_and(|it| !self.excuses(it, active - strike.out))
         };
-        if let Some((strike, _)) = self.open_strikes(true).into_iter().find(is_harmful) {
+        if let Some((strike, ..)) = self.open_strikes(true).into_iter().find(is_harmful) {
             self.run.tell(|| format!("a quorum would vote for {strike:?}"));
             self.run.require(Claim::SettledIsFinal, false);
         }
     }
 
-    /// The strikes that a quorum would vote for, each with the seats that are active before it.
+    /// The strikes that a quorum would vote for, each with the seats that are active before it and its honest voters.
     ///
     /// With `at_worst`, all who may halt do so at once, every seat is named, and only strikes before a settled frame are given.
-    fn open_strikes(&self, at_worst: bool) -> Vec<(Strike, Seats)> {
+    fn open_strikes(&self, at_worst: bool) -> Vec<(Strike, Seats, Vec<StreamId>)> {
         let (public, seats) = (&self.public, Seats::first(self.public.design.seats));
         let halt = |it: &Process| {
             let may_halt = at_worst && it.heir.is_past && self.is_in_turn(it);
@@ -424,7 +436,8 @@ impl World {
                         let strike = Strike { out, ..nobody };
                         let votes =
                             able.iter().filter(|(it, next)| it.allows(&strike, next, named));
-                        open.extend(self.carries(votes.count()).then_some((strike, active)));
+                        let votes = votes.map(|it| it.0.process.id()).collect_vec();
+                        open.extend(self.carries(votes.len()).then_some((strike, active, votes)));
                     }
                 }
             }
@@ -433,9 +446,8 @@ impl World {
     }
 
     pub fn strike(&mut self, strike: Strike, active: Seats) {
-        let by = self.losers(&strike);
-        if !by.is_empty() {
-            self.is_excused = self.excuses(self.public.log(), by, active - strike.out);
+        if let Some(loss) = self.loss(&strike) {
+            self.is_excused = self.excuses(loss, active - strike.out);
             self.run.require(Claim::SettledIsFinal, self.is_excused);
         }
         self.run.tell(|| format!("    {strike:?}"));
@@ -467,10 +479,16 @@ impl World {
     /// Makes a ruling that a quorum proposes alike. Says whether there was one.
     fn vote(&mut self, proposal: impl Fn(&Process, &Public) -> Option<Ruling>) -> bool {
         let voters = self.processes.iter().filter(|it| it.is_alive && self.is_voter(it));
-        let all = voters.filter_map(|it| proposal(it, &self.public)).collect_vec();
-        let carried =
-            all.iter().find(|&ruling| self.carries(all.iter().filter(|&it| it == ruling).count()));
-        carried.map(|ruling| _ = self.rule(ruling, Frame::NEVER)).is_some()
+        let all =
+            voters.filter_map(|it| Some((it.id(), proposal(it, &self.public)?))).collect_vec();
+        let votes = |ruling| all.iter().filter(|it| it.1 == ruling).map(|it| it.0).collect_vec();
+        let mut rulings = all.iter().map(|it| (&it.1, votes(it.1.clone())));
+        let Some((ruling, voters)) = rulings.find(|it| self.carries(it.1.len())) else {
+            return false;
+        };
+        self.rule(ruling, Frame::NEVER);
+        self.vouchers.push(voters);
+        true
     }
 
     pub fn resume(&mut self) -> bool {

@@ -1,0 +1,129 @@
+# Releasing a frame on the holders of its cells
+
+**Decided, argued and model-checked, but not yet in the library.** This page is what to build. [Drops](drops.md) has the rules for the jury that go with it.
+
+## The problem
+
+A frame goes to the game once over half of the members have given their word that they decided it ([W4](bugs/W4-settled-frames-undone.md)). A peer gives that word only when the *last* of the frame's cells has
+come, so a frame waits for the slowest link of each of four other peers, and then for a second crossing. Lag is 7.5 frames on one continent, 11.6 on `world` and 13.8 on `jitter`, against floors of 6, 8.9 and 8.7.
+
+But what keeps a frame final is only that no strike can leave out one of its cells. For that it is enough that *each cell* is held by over half of the members, and those can be other members for each cell: its nearest.
+
+## The rules
+
+Deciding, words, complaints and namings stay as in [the specification](../docs/protocol.md). `k` is the number of words that a frame needs, with this peer's own: 1 in a duel, and otherwise over half of the members.
+As with words, `k` must be met among the log's members, and among those that each later removal in the roll leaves.
+
+1. **Acknowledgements.** A report with a word on frame `d` also acknowledges cells. It does so for each seat that has been active since `d` or earlier and still is after `d`, in that term: those from `d + 1` up to `d + 30` that its sender holds, with no gap since the seat became active.
+   It gains a *print* of those cells, which is 2 bytes of the link's receipt of their hash, and a bit that says whether its sender knows a naming.
+   The acknowledgements count when the word does (the admitted life, no longer a log, the same digest at `d`), the receiver holds the same cells by the print, and the bit is clear. An `Admit` voids those of the life before.
+2. **Release.** A peer that races in its next decided frame `f`, and knows no naming, may also give that to its game if no input is dropped in it, and each of its cells
+   - has `k` holders. Those are the seats that have given their word on `f`, this peer if it would, and those that have acknowledged the cell with a word no earlier than the frame since which its seat is active in `f`;
+   - is *firm*: it would still count if any one other juror had signed the opposite. Today that is when this peer's own verdict is "had", or two jurors have signed "had", or the seat is not droppable, or the frame is kept.
+3. **Halts.** `Halt(turn, term, after, holds)`. `after` is as today, and `term` is its signer's. `holds` says how many cells beyond `after` the signer holds in the same way, up to 30, of each seat that is active after `after`.
+   A halt *holds* a cell if it reaches that far, and the cell's seat has been active since `after` or earlier. Of one seat's halts those of its latest term count, and of those the least, in any fixed order that begins with `after`. A voter's own is always that of its own life.
+4. **Strikes.** `Strike(g, out, kept, short)`, and `w = g − kept`. Verdicts decide up to `w`. **From there to `g` every input counts**, and the roll steps on those cells. Then `out` are suspended. The log has named `g`.
+   A peer decides anew from the first frame that this changes. Votes on checkpoints and certificates go by `w`.
+5. **A voter** is sure of `w`, the log has named no later frame than `w`, and it holds every cell from there to `g`. Each seat of `out` is named, and active after `g`. It and every other active seat that is not in `out` have halted by `w`, and
+   **none of those halts holds cell `g + 1` of `short`**, which is an active seat. That last test is waived, and `short` may be any seat, if frames stand still after `g`, or signed verdicts drop an input of `g + 1`.
+6. **Proposing.** `w` is the latest halt that the peer is sure of, or the last frame that the log has named if that is later. It keeps each next frame while the waiver doesn't apply to that, and each of its cells is held here and by some halt by `w`.
+   `short` is a stream that stopped it, with the fewest halts in the way of seats that are not named. It complains of those seats as of any that has not halted.
+7. **A new process** takes a seat to agree ([W40](bugs/W40-a-restart-undoes-a-settled-frame.md)) only once it also holds the same cells as that report acknowledges, whatever its bit. Until it is past its last life's word it asks for those streams with no gap, even one that it would skip.
+   A presence has no print. It will do if its word is 30 frames beyond the first that this seat gave since it knew of the admission, and so will a certificate.
+
+| members | 12 | 11 | 10 | 9 | 8 | 7 | 6 | 5 | 4 | 3 | 2 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| quorum | 7 | 7 | 6 | 6 | 5 | 5 | 4 | 4 | 3 | 2 | 2 |
+| `k` | 7 | 6 | 6 | 5 | 5 | 4 | 4 | 3 | 3 | 2 | 1 |
+| of those, in every quorum | 2 | 2 | 2 | 2 | 2 | 2 | 2 | 2 | 2 | 1 | 1 |
+
+## The argument
+
+**A settled frame is final.** Say that P released `f`, and take any strike that P lacked then. There is one liar at most, or none among three.
+
+- *Up to `w` nothing changes.* Verdicts decide there, as they did for P. Its own unsigned "had" is never signed otherwise.
+- *Between `w` and `g` nothing of P's changes.* A frame with a drop was released on words. An honest giver is among the voters, so `w` is no earlier. In P's later frames every input counted, and still does.
+- *`g` is not before `f`.* Otherwise P released `g + 1`, which is after `w`, and so on holders. It has no drop, and since it is firm no voter can be shown one, so there is no waiver. Its cell of `short` has an honest holder among the voters. That one acknowledged
+  before it knew a naming, with a word `d` that is at most 30 frames back and no earlier than that seat's return. It halted at `d` or later, so its halt holds the cell, and it refuses.
+
+This needs no time. With more liars, each cell has an honest holder that races on, while the liars, the restarted and the seats that are out are at most half of the members. Every voter needs that holder's halt.
+
+**Restarts.** P counts the last life's acknowledgement only beside others that were given before their givers knew of the admission. The new process agrees with a quorum as they were after that, and so with an honest holder of that very cell.
+It has decided that holder's word, and holds what it acknowledged. So its halt holds the cell too. As today, a frame that only a process which has since been replaced had settled can be lost to two restarts.
+
+**Forks.** Among an even number, two sets of `k` share two seats. The print makes the honest one hold only one version of an input, and firmness keeps a forked verdict from dropping what P counted. Among an odd number both sides can settle, as today (X5).
+
+**Every stall ends.** The good come to hold the same cells and halts, so they find the same `w`, `g` and `short`. A good halt states only cells that its signer can pass on, and up to the first drop everyone asks for those. So it is not in the way.
+A dead life's halt gives way to its heir's. Any other seat that is in the way, they all complain of. Then all accept one strike. [R22](bugs/R22-new-process-may-not-halt.md) stays the exception.
+
+| a liar | what follows |
+|---|---|
+| acknowledges what it doesn't hold | It is the one false holder that the count allows for. If its halt says so too, it is struck. |
+| acknowledges, and then signs "lacked" | Nothing. No acknowledgement decides an input. |
+| forks an input, or a verdict | See above. Without the print a victim settles wrong frames, and the void may come too late (X6). |
+
+## The model
+
+`crates/model/src/check/holders` runs these rules over the library's `Roll`, `Lineup` and `Halts`, with no clocks. It has suspension by drops and strikes, readmission, resumption, removal and its record, skipped streams, presences, and two restarts, whose first lives may run on.
+Liars give every word, acknowledgement and vote. Whenever a game is given a frame, it asks whether a quorum could undo that if all halted at once. Then the liars fall silent, and the race must go on. Most runs let an acknowledgement reach 2 frames, so as to meet
+that limit often, and some use 30 over 100 frames. It leaves out snapshots, certificates, leavers and time, and takes the agreement as sound, which the other models check.
+
+    cargo test -p skidline-model --test holders
+    cargo test -p skidline-model --test long -- --ignored --show-output release::
+
+@RUNS@
+
+| rule | its mutants, each with the runs that it took to break finality, or (†) progress |
+|---|---|
+@MUTANTS@
+
+### What it changed
+
+- **A third deadlock.** A new process that had seen a seat suspended by drops skipped its stream, so it could never match the print of a peer that had halted before those. That is the second sentence of rule 7. The first cure, to ask for just the acknowledged cells, made a fourth: its halt then held a cell beyond a gap, which nobody else could take.
+- **30 is enough where the trial has 60.** A halt had to state 60 cells, because a new process might halt 30 frames before the word that it had gone by. Since W40 it can't. The other 60 was for a way past the last life that is deleted.
+- **A stopped peer's report keeps its word and its print,** for W40's sake. So it needs the bit.
+- **An undo need not void acknowledgements,** if their word is compared afresh. The trial voids them, which is safe too.
+- **Why `old-life-counts` survived** the first model: its runs were too unlikely, and the rule is needed. The last life must be ahead of a whole quorum, its heir must pass that quorum and halt, and only then may the cells reach the peer that counts it, while a strike that nothing prompts is ruled in the same
+  few steps. There the last life also died at the admission. Here a run has a plot, and every strike is tried, so the same mutant is caught in a few dozen runs.
+
+### The first model
+
+[`first-model.rs`](data/holders/first-model.rs) shares no code with the library, and has three frames, one restart and no readmission. Nothing was undone or stuck in 1.4 million runs, and [`first-model.txt`](data/holders/first-model.txt) has each command. It found three of W40's gaps.
+
+The first rules deadlocked twice. A dead life's halt claimed cells that had died with it, hence the term in rule 3. And peers stop asking for a stream that they have dropped, so they could not vote to keep it, hence the waiver. One simulated race in 600 found
+that, and the model did only once it had been taught to. The first sketch also had an acknowledgement promise a verdict, and a strike name where each stream ends. Neither is needed.
+
+## The trial
+
+[`2-holders.patch`](data/holders/2-holders.patch) applies on 96d1da74 after [`1-cushion.patch`](data/holders/1-cushion.patch), which is also the baseline. It has the rules as they were before the changes above. It adds about 300 lines and deletes one clause.
+These are six simulated races each, on the same seeds, at 60 Hz. Lag is the mean of the seats' medians. Stall and freeze are the worst seat's, in the median race.
+
+| | lag | stall, % | freeze, ms |
+|---|---|---|---|
+| `metro` | 6.2 → 6.1 | 0.03 → 0.00 | 33 → 17 |
+| `metro`, delay 4 | 6.6 → **4.7** | 0.03 → 0.03 | 33 → 33 |
+| `metro`, delay 3 | 6.9 → 4.9 | 0.03 → 0.03 | 33 → 33 |
+| `world` | 12.2 → **10.8** | 0.03 → 0.06 | 33 → 33 |
+| `edge` | 16.1 → 16.0 | 0.03 → 0.03 | 33 → 33 |
+| `jitter` | 15.1 → **11.5** | 0.04 → 0.03 | 33 → 33 |
+| `wifi` | 8.0 → 7.1 | 1.16 → 1.13; bystanders 0.32 → *0.40* | 450 → 425 |
+| `crash` | 7.0 → 6.1 | 0.14 → 0.11 | 83 → 83 |
+| `dropout` | 13.2 → 11.9 | 0.55 → *0.72* | 200 → *250* |
+
+The worst seat on `world` stays at 13. Upload rises by 5 to 10 kbit/s. Two crashes freeze for 542 ms against 533, and across the world 658 against 633.
+
+| check | outcome |
+|---|---|
+| the 25 W4 rows, three seeds each | all pass |
+| the search's first 300 races of seed 1 | none flagged or undone; 260 results, as without it |
+| 600 races of dense cuts, crashes and twins | none flagged or undone; 567 results, as without it |
+| 217 quick regression rows | **two fail.** `long-backlog-on-a-narrow-line` fails 1 seed of 4, as on the baseline. `restart-behind-a-relay` fails 4 of 4, and 2 on the baseline |
+
+Four of those 900 races froze for over 1.5 s longer. On five to eight other seeds each, their freezes spread about as the baseline's do.
+
+## What to watch for
+
+- **CPU.** Simulating `world` took 1.7 times as long, and a flood 1.9 times, in one race each. It is not profiled: look at `claimed_by_holders` first.
+- **A late input can count** in a kept frame, though its drop was on the way. A cheater may gain hindsight there.
+- **A replay and the audit** need `kept`, and old strikes have none.
+- **Not tried:** liars in the simulator that aim at `holds`, the adversary, and real processes.
