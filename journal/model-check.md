@@ -18,6 +18,9 @@ Four have no clocks, so what they show holds on any network, against one liar.
 - **The turn** covers every order of four halts at one peer, in 93,620 runs. That peer may halt again, earlier, as after a snapshot, and the log may have named a frame
   beyond every halt, as a record can. It must propose a strike just if the halts that it was sent allow one.
 
+One more without clocks, **`release`**, has when a frame goes to the game, with restarts, removals, forks and any minority of liars. It runs today's rule and those that are to come,
+and [holders](holders.md#the-model) describes it and has its runs and mutants.
+
 Three have clocks, and are sampled. A tick is Δ/3. Timely lines take from nothing to Δ, in any order, and the others any time at all.
 So a one-way delay of 133 ms is covered, even through a relay, in steps of 125 ms. A frame takes a tick, so nothing here says what lag that costs.
 Liars see everything and deliver at once. They choose whom each seat hears, apart from the timely, and how near a quorum seems.
@@ -127,7 +130,7 @@ A star marks a rule of the node's, which the model copies, so the mutant shows t
 | `OnlyTheNamedAreStruck` | too few complaints (3); those of different stalls add up (2); namings never grow stale (93); no naming is needed (3) |
 | `OnlyTheStruckGoBack` | the game races on\* (2); a halt short of what it has (2); the others need not halt (8) |
 | `TimeToHalt` | a seat in touch is given no time (1), or 2Δ (193) |
-| `SettledIsFinal` | a game waits for nobody\* (10), or for a minority\* (13); a word with another digest counts (21); a halted peer gives its word\* (31) |
+| `SettledIsFinal` | a game waits for nobody\* (10), or for a minority\* (13); a word with another digest counts (21); a halted peer gives its word beyond its halt\* |
 | `RulingsStand` | a strike before the floor (485) |
 | `CertificatesStand` | the voter need not halt (35); a halt before a certificate (267); belief at once (37), while stopped (99), with two doubters (95) or against its own halt (37); any vote (1,293), or one of a later height (9,283), clears a doubt |
 | `NamingEnds`, `NoDeadlock` | a word or a halt on any decided frame\* (1), which was [R20](bugs/R20-halt-that-nobody-can-reach.md); a peer is sure of all that it has decided (6), or strikes where it is not sure (405); a seat's first halt (31) or naming (668) counts; a halt is awaited for ever (38); the latest halt of all is chosen (939); a void certificate is kept (6,014); a halt that is of no use yet is dropped, or the floor is not proposed, both in the turn; nobody is resumed |
@@ -157,6 +160,8 @@ Nine mutants survive, and two tests say so.
 | a vote with other inputs clears no doubt | It is for forked inputs, which are untested here. The simulator's twins have a race for it. |
 
 ## Not covered
+
+`release` has forked inputs and changes of the members. The others leave out all of this.
 
 - The node, and the witness in any model but those two. Nor is it checked that a poor line gets the delay that it needs. `peer.rs`, `voter.rs` and `racer.rs` copy how they sign, complain, take in, pass on and resume, and must be kept in step
   with them. The timers of complaints are not run at all. The simulator's search for faults has to check the originals.

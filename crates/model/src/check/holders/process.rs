@@ -184,10 +184,9 @@ impl Process {
 
     /// Those of the suspended `seats` whose next cells it holds.
     pub fn returning(&self, public: &Public, roll: &Roll, seats: Seats) -> Terms {
-        Terms(PerSeat::from_fn(|seat| {
+        Terms::from_fn(|seat| {
             let (term, held) = seats.contains(seat).then(|| self.follows(public, roll, seat))?;
-            (held > roll.frame()).then_some(term)
-        }))
+            (held > roll.frame()).then_some(term) })
     }
 
     /// Takes the next ruling. It ends if that replaces it or removes its seat.

@@ -210,9 +210,8 @@ impl World {
 
     fn lie(&mut self, liar: Seat, due: Frame) {
         let (blank, &Opening { doomed, welcome, .. }) = (self.blank(liar), &self.opening);
-        let ready = Terms(PerSeat::from_fn(|it| {
-            welcome.contains(it).then(|| self.public.log().latest(it))
-        }));
+        let ready = Terms::from_fn(|it| {
+            welcome.contains(it).then(|| self.public.log().latest(it)) });
         let mark = Mark { unheard: doomed, expired: doomed, ready, ..blank };
         let (rng, stream) = (&mut self.rng, &mut self.public.streams[liar][0]);
         // It keeps to one mind for as long as it signs at one go.
@@ -495,7 +494,7 @@ impl World {
         let proposal = |process: &Process, public: &Public| {
             let roll = process.present(public);
             let terms = process.returning(public, &roll, roll.suspended());
-            let is_enough = (roll.active() | terms.0.present()).len() >= roll.quorum();
+            let is_enough = (roll.active() | terms.seats()).len() >= roll.quorum();
             (roll.stands_still() && is_enough && process.sure(public) == roll.frame())
                 .then_some(Ruling::Resume { frame: roll.frame(), terms })
         };
