@@ -27,7 +27,7 @@ fn so_do_holders() {
 
 #[test]
 fn whoever_may_be_outvoted() {
-    for drops in [ByAllButOne, ByAQuorum] {
+    for drops in [AllButOne, Quorum] {
         let design = Design::on_holders(8).drops(drops);
         release(design.liars(1), 0..300).assert_sound(&[OnHolders, Kept, Outvoted]);
         release(design.liars(minority(8)), 0..300).assert_sound(&[OnHolders, Kept]);
@@ -51,7 +51,7 @@ fn both_can_among_five() {
 /// The table of `journal/drops.md`.
 #[test]
 fn silent_seats_need_a_strike_just_if_their_own_verdicts_would_tip_the_jury() {
-    for (seats, drops) in itertools::iproduct!(4..=MAX_SEATS, [ByAll, ByAllButOne, ByAQuorum]) {
+    for (seats, drops) in itertools::iproduct!(4..=MAX_SEATS, [EveryJuror, AllButOne, Quorum]) {
         let beyond = (seats - 1).saturating_sub(quorum(seats));
         let outvoted = beyond.min([0, 1, seats][drops as usize]);
         for silent in 1..=seats - quorum(seats) {

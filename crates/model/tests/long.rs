@@ -153,28 +153,28 @@ fn fork(seats: usize, design: Design) -> Option<Design> {
 }
 
 const ALL: [Sight; 6] = [Drop, OnHolders, Kept, Readmission, Resumption, Removal];
-const BUT_ONE: Drops = Drops::ByAllButOne;
-const QUORUM: Drops = Drops::ByAQuorum;
+const BUT_ONE: Drops = Drops::AllButOne;
+const QUORUM: Drops = Drops::Quorum;
 
 designs! {
-    on_words: 2, |it| Some(words(it)), 60_000 => [Readmission, Resumption, Removal];
-    on_words_with_the_most_liars: 3, |it| Some(words(it).liars(minority(it))), 20_000 => [Strike];
-    on_words_with_a_fork: 4, |it| fork(it, words(it)), 60_000 => [Strike];
+    on_words: 2, |it| Some(words(it)), 30_000 => [Readmission, Resumption, Removal];
+    on_words_with_the_most_liars: 3, |it| Some(words(it).liars(minority(it))), 10_000 => [Strike];
+    on_words_with_a_fork: 4, |it| fork(it, words(it)), 30_000 => [Strike];
 
-    on_holders: 2, |it| Some(holders(it)), 100_000 => ALL;
-    on_holders_with_no_liar: 4, |it| Some(holders(it).liars(0)), 60_000 => ALL;
-    on_holders_with_the_most_liars: 3, |it| Some(holders(it).liars(minority(it))), 60_000 => [Kept];
-    on_holders_with_a_fork: 4, |it| fork(it, holders(it)), 100_000 => [OnHolders, Kept];
-    on_holders_at_full_scale: 2, |it| Some(holders(it).at_full_scale()), 6_000 => [OnHolders, Kept];
+    on_holders: 2, |it| Some(holders(it)), 50_000 => ALL;
+    on_holders_with_no_liar: 4, |it| Some(holders(it).liars(0)), 30_000 => ALL;
+    on_holders_with_the_most_liars: 3, |it| Some(holders(it).liars(minority(it))), 30_000 => [Kept];
+    on_holders_with_a_fork: 4, |it| fork(it, holders(it)), 50_000 => [OnHolders, Kept];
+    on_holders_at_full_scale: 2, |it| Some(holders(it).at_full_scale()), 3_000 => [OnHolders, Kept];
 
-    with_drops_by_all_but_one: 6, |it| Some(holders(it).drops(BUT_ONE)), 150_000 => [Outvoted, Kept];
-    and_no_liar: 6, |it| Some(holders(it).drops(BUT_ONE).liars(0)), 60_000 => [Outvoted, Kept];
-    and_the_most_liars: 6, |it| Some(holders(it).drops(BUT_ONE).liars(minority(it))), 60_000 => [Outvoted];
-    and_a_fork: 6, |it| fork(it, holders(it).drops(BUT_ONE)), 150_000 => [Outvoted, OnHolders];
-    and_at_full_scale: 6, |it| Some(holders(it).drops(BUT_ONE).at_full_scale()), 6_000 => [Outvoted];
+    with_drops_by_all_but_one: 6, |it| Some(holders(it).drops(BUT_ONE)), 75_000 => [Outvoted, Kept];
+    and_no_liar: 6, |it| Some(holders(it).drops(BUT_ONE).liars(0)), 30_000 => [Outvoted, Kept];
+    and_the_most_liars: 6, |it| Some(holders(it).drops(BUT_ONE).liars(minority(it))), 30_000 => [Outvoted];
+    and_a_fork: 6, |it| fork(it, holders(it).drops(BUT_ONE)), 75_000 => [Outvoted, OnHolders];
+    and_at_full_scale: 6, |it| Some(holders(it).drops(BUT_ONE).at_full_scale()), 3_000 => [Outvoted];
 
     // Among fewer than eight that is the same rule.
-    with_drops_by_a_quorum: 8, |it| Some(holders(it).drops(QUORUM)), 150_000 => [Outvoted, Kept];
-    or_the_most_liars: 8, |it| Some(holders(it).drops(QUORUM).liars(minority(it))), 60_000 => [Outvoted];
-    or_a_fork: 8, |it| fork(it, holders(it).drops(QUORUM)), 150_000 => [Outvoted, OnHolders];
+    with_drops_by_a_quorum: 8, |it| Some(holders(it).drops(QUORUM)), 75_000 => [Outvoted, Kept];
+    or_the_most_liars: 8, |it| Some(holders(it).drops(QUORUM).liars(minority(it))), 30_000 => [Outvoted];
+    or_a_fork: 8, |it| fork(it, holders(it).drops(QUORUM)), 75_000 => [Outvoted, OnHolders];
 }

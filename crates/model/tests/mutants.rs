@@ -113,7 +113,7 @@ fn holders(seats: usize, liars: usize) -> impl Fn(Claim) -> Findings {
 }
 
 fn all_but_one(seats: usize) -> Design {
-    Design::on_holders(seats).drops(Drops::ByAllButOne)
+    Design::on_holders(seats).drops(Drops::AllButOne)
 }
 
 mutants! {

@@ -7,6 +7,8 @@ mod counting;
 mod field;
 mod keeping;
 mod known_issues;
+mod pages;
+mod proofs;
 mod queue;
 mod requests;
 mod slow;

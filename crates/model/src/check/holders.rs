@@ -27,10 +27,10 @@ use world::World;
 /// How many jurors must lack an input for it to be dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Drops {
-    ByAll,
+    EveryJuror,
     /// While the jury is larger than a quorum.
-    ByAllButOne,
-    ByAQuorum,
+    AllButOne,
+    Quorum,
 }
 
 /// The rules of a race, and what may happen in it.
@@ -59,7 +59,7 @@ impl Design {
             liars: 0,
             releases_on_holders: false,
             spares_poor_lines: false,
-            drops: Drops::ByAll,
+            drops: Drops::EveryJuror,
             forks: false,
             reach: 2,
             frames: 8,

@@ -52,10 +52,10 @@ impl Design {
         let beyond = jury.saturating_sub(roll.quorum());
         match self.drops {
             _ if !keeps("nobody_is_outvoted") => 0,
-            Drops::ByAll => 0,
-            Drops::ByAllButOne if !keeps("one_of_any_jury_is_outvoted") => 1,
-            Drops::ByAllButOne => beyond.min(1),
-            Drops::ByAQuorum => beyond,
+            Drops::EveryJuror => 0,
+            Drops::AllButOne if !keeps("one_of_any_jury_is_outvoted") => 1,
+            Drops::AllButOne => beyond.min(1),
+            Drops::Quorum => beyond,
         }
     }
 }

@@ -186,7 +186,8 @@ impl Process {
     pub fn returning(&self, public: &Public, roll: &Roll, seats: Seats) -> Terms {
         Terms::from_fn(|seat| {
             let (term, held) = seats.contains(seat).then(|| self.follows(public, roll, seat))?;
-            (held > roll.frame()).then_some(term) })
+            (held > roll.frame()).then_some(term)
+        })
     }
 
     /// Takes the next ruling. It ends if that replaces it or removes its seat.

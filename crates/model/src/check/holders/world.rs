@@ -210,8 +210,7 @@ impl World {
 
     fn lie(&mut self, liar: Seat, due: Frame) {
         let (blank, &Opening { doomed, welcome, .. }) = (self.blank(liar), &self.opening);
-        let ready = Terms::from_fn(|it| {
-            welcome.contains(it).then(|| self.public.log().latest(it)) });
+        let ready = Terms::from_fn(|it| welcome.contains(it).then(|| self.public.log().latest(it)));
         let mark = Mark { unheard: doomed, expired: doomed, ready, ..blank };
         let (rng, stream) = (&mut self.rng, &mut self.public.streams[liar][0]);
         // It keeps to one mind for as long as it signs at one go.
