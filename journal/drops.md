@@ -145,7 +145,12 @@ It is [that of holders](holders.md#the-model), with the runs listed there. No cl
 
 | rule | mutant | breaks | runs |
 |---|---|---|--:|
-@DROPS@
+| 1 | `jury_under_a_quorum` | `ADropTakesAQuorum` | 1 |
+| 2 | `one_of_any_jury_is_outvoted` | `ADropTakesAQuorum` | 1 |
+| 3 | `nobody_is_outvoted` | `NoStrikeIsNeeded` | 1 |
+| 4 | `own_verdict_decides` | `NoDeadlock` | 27 |
+| 4 | `judges_off_the_jury` | `SettledIsFinal` | 1,831 |
+| 5 | `firm_as_if_nobody_were_outvoted` | `SettledIsFinal` | 4,389 |
 
 ## Rules that may go afterwards
 

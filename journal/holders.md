@@ -71,11 +71,28 @@ that limit often, and some use 30 over 100 frames. It leaves out snapshots, cert
     cargo test -p skidline-model --test holders
     cargo test -p skidline-model --test long -- --ignored --show-output release::
 
-@RUNS@
+No claim broke in these 1,286,929 runs, over 2 to 12 seats. The tests go up to `MAX_SEATS`, which was set to 12 for them. Each size has runs in inverse proportion to its square.
+
+| rules | one liar, from 4 seats | none | a minority | one that forks | 100 frames |
+|---|--:|--:|--:|--:|--:|
+| words, as today | 157,852 |  | 42,617 | 58,966 |  |
+| holders, and poor lines off the jury | 263,090 | 97,852 | 127,852 | 98,277 | 15,783 |
+| those, and drops by all but one, from 6 seats | 121,636 | 48,652 | 48,652 | 72,416 | 4,863 |
+| those, and drops by a quorum, from 8 seats | 63,814 |  | 25,524 | 39,083 |  |
+
+It excuses only what the argument does: too many faults, and a frame that only replaced processes had. Progress is not demanded with a fork, in R22, or once every honest voter of a ruling has died, since its cells may have gone with them.
 
 | rule | its mutants, each with the runs that it took to break finality, or (†) progress |
 |---|---|
-@MUTANTS@
+| words | `stranger_counts_itself` (58), `removals_ignored` (4,025), `old_life_counts` (13), `longer_log_counts` (32), `word_after_halt` (20) |
+| a new process, today | `old_reports_will_do` (402), `heir_halts_at_once` (20), `holding_is_enough` (508), `heir_takes_any_side` (173), `heirs_wait_for_one_another`† (4) |
+| 1 | `acks_after_halt` (2,201), `acks_without_limit` (717), `acks_of_any_stream` (518), `no_print` (8) |
+| 2 | `one_holder_fewer` (32), `drops_on_holders` (8), `nothing_need_be_firm` (1,205) |
+| 3 | `halt_names_no_life`† (1,181), `halt_holds_too_little` (134) |
+| 4 | `nothing_kept`† (18), `kept_by_verdicts`† (18) |
+| 5 | `acks_ignored` (10), `others_acks_ignored` (3), `kept_before_halts` (5), `vote_without_cells`† (2,528), `keeps_past_drops`† (6,919) |
+| 6 | `no_complaint_of_acks`† (55) |
+| 7 | `deciding_is_enough` (69), `heir_skips_streams`† (123,749), `any_presence_will_do` (4,416) |
 
 ### What it changed
 
@@ -83,8 +100,8 @@ that limit often, and some use 30 over 100 frames. It leaves out snapshots, cert
 - **30 is enough where the trial has 60.** A halt had to state 60 cells, because a new process might halt 30 frames before the word that it had gone by. Since W40 it can't. The other 60 was for a way past the last life that is deleted.
 - **A stopped peer's report keeps its word and its print,** for W40's sake. So it needs the bit.
 - **An undo need not void acknowledgements,** if their word is compared afresh. The trial voids them, which is safe too.
-- **Why `old-life-counts` survived** the first model: its runs were too unlikely, and the rule is needed. The last life must be ahead of a whole quorum, its heir must pass that quorum and halt, and only then may the cells reach the peer that counts it, while a strike that nothing prompts is ruled in the same
-  few steps. There the last life also died at the admission. Here a run has a plot, and every strike is tried, so the same mutant is caught in a few dozen runs.
+- **Why `old-life-counts` survived** the first model: the rule is needed, but the run that shows it was too unlikely there. That is reasoned: the first model was not run long enough to meet it. The last life must be ahead of a whole quorum, its heir must pass that quorum and halt, and only then may the cells reach the peer that counts it, while a strike that nothing prompts is ruled in the same
+  few steps. There the last life also died at the admission. Here a run has a plot, and every strike is tried, so the same mutant is caught in 13 runs.
 
 ### The first model
 
