@@ -3,6 +3,7 @@
 //! That is SQLite, unless `SKIDLINE_TEST_POSTGRES` names a server on which each test may make a database, as in `.ci/league`.
 
 mod abandoned;
+mod cheating_teams;
 mod counting;
 mod field;
 mod keeping;

@@ -56,14 +56,14 @@ impl Evidence {
         }
     }
 
-    /// Gives each seat that has a place its team, but for a cheater, who must not share in a win.
+    /// Gives each seat that has a place its team.
     ///
     /// Teams were once in the end, where the last few could write themselves into the winner's.
     pub fn team_up(&self, fates: &mut [Fate], showed_up: Seats) {
         let stayed = (self.members & showed_up).len();
         if self.protocol >= EXACT || stayed > 1 && 2 * stayed >= showed_up.len() {
             for (fate, &team) in fates.iter_mut().zip(&self.shown.teams) {
-                fate.team = Some(team).filter(|_| fate.place.is_some() && fate.blame == 0.0);
+                fate.team = Some(team).filter(|_| fate.place.is_some());
             }
         }
     }
