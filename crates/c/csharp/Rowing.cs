@@ -154,13 +154,13 @@ static class Program
         if (proved == null)
         {
             var record = Race.VerifyAbandonment(Path.Combine(options.DataPath, "abandonment.json"), options.RosterPath);
-            var lost = Enumerable.Range(0, 4).Where(seat => !record.WasInTouch(seat) && record.SilentMs[seat] > 1000);
+            var lost = Enumerable.Range(0, Rowing.Boats).Where(seat => !record.WasInTouch(seat) && record.SilentMs[seat] > 1000);
             Console.WriteLine($"abandoned: seat {record.Ranking[0]} led at frame {record.Frame}, and lost {string.Join(" ", lost)}");
             return 0;
         }
         var result = proved.Value;
         Console.Write($"verified: frame {result.Frame}, hash {Hex(result.Hash)}, ranking {string.Join(" ", result.Ranking.Take(result.Seats))}");
-        for (var seat = 0; seat < 4; seat++)
+        for (var seat = 0; seat < Rowing.Boats; seat++)
             Console.Write($"; place {result.Places[seat]} team {result.Teams[seat]} rowed {Rowing.Distance(result.Payload, seat)}");
         Console.WriteLine($"; id {Hex(result.Id)}");
         return result.Finished ? 0 : 1;
