@@ -1,0 +1,62 @@
+# Attacks on version 5
+
+A reader who had written none of it read the changes since `96d1da74`, and aimed drawn scenarios at the rules that it doubted. A race that did not simply finish was run again
+with `96d1da74`, and each difference was then run on more seeds. The same seed does not give the two versions the same race, so one difference proves nothing.
+
+No race had a second result, or named an honest key. Four things broke. The reproducers that are not yet tests are in [data/attacks-on-version-5](data/attacks-on-version-5).
+
+## What broke
+
+| | what | shown by | `96d1da74` | version 5, as read |
+|---|---|---|---|---|
+| 1 | **Three honest seats lost their result** | `a-duel-that-is-born-stopped` | 10 of 10 finish | none in 10 |
+| 2 | **A losing team hid most of its loss** | `a-cheater-halves-its-teams-loss.rs` | a void had no teams | −0.26 in place of −0.79 |
+| 3 | A launch beside a frozen game waited for its own stamp | `a-launch-waits-for-its-own-stamp.rs` | no lock | 3.3 s in place of 0.26 s |
+| 4 | Players in a lobby were told nothing for over 15 s | `a-lobby-that-says-nothing` | 0 of 20 | 14 of 20 |
+
+**1. A duel was born beyond its stop.** After a long standstill the roll times the third seat out, but the log can't record that while it may have given up. The other two race on, with unfair
+certificates. The stop was counted from the roll's decision, so it was behind them when the record came. It [now counts from the last vote among three](fair-standings.md): 10 of 10 finish.
+
+**2. A cheater was a side of its own,** and last. So its team mates were rated as having beaten it. A team that is behind has a throwaway member equivocate, and one that is ahead just finishes.
+With two against two the mate's loss fell from 0.79 to 0.26, and with four against four from 0.56 to 0.29. A cheater must be no rival of its own team.
+
+**3. `join` and `league` took the lock twice,** once before they bind and once in `Player`. Beside a frozen holder the first stamps the file and lets go, and the second then watches that fresh stamp for 3 s.
+That comes out of the 10 s in which the seat can rejoin. The test makes the same two calls; no real relaunch was timed.
+
+**4. Any beat without a quorum restarted the lobby's wait** for "the players agreed on nothing". A gap of under 1 s is not reported as an absence, so it only put the warning off.
+
+**Older, and open.** In `a-sleeper-that-quits-denies-the-result` two of three sleep for nearly a minute, and the later one quits as it wakes. It stays in touch, but its removal is never recorded, and the other two have no result.
+The checker excuses that. It turns on timing: `96d1da74` finishes 32 of 48 and version 5 none, but with a sleep of 60 s they finish 0 and 5 of 10. The cause was not traced.
+
+## What held
+
+| rule | what was drawn | races | against `96d1da74` |
+|---|---|---|---|
+| The `fair` bit | A minority sets or clears it for some receivers, with outages, long standstills and voids | 158 | Not compared, as it has no such bit. 20 had no result, and the checker objected to 6. Three of those were traced: see below |
+| | Three of eight clear it, and one then equivocates at 12.2 s | 6 | Every void had the standings of frame 720 |
+| Heard after the finish | Seats that are out, and kills, quits, restarts and glitches around the line | 570 | No result lost. A seat was newly removed in 19. In the 16 that were read it had died or quit while it was out |
+| | A liar that is out shows its last vote late or to some, and may then die | 570 | No result lost, and no promise broken. A seat was newly removed in 27: the liar, in all that were read |
+| | `search --adversary`, among five with one out at the finish | 600 | Nothing found |
+| A duel stops | Honest duels with pauses, cuts, glitches, wrong physics, slow physics and standstills of up to 58 s | 1,077 | No result lost |
+| | Races that shrink to two | 1,077 | One result lost, which is the older case above. These draws missed finding 1, which came from reading |
+| | A duellist holds its votes back for 12 s | 3 | The race freezes for 9 s at a time, and nobody is charged |
+| Late proofs | Forks around the last frame, by twins too, while honest seats restart | 235 | 18 left a proof, and each named only liars |
+| One start | Twins split the lobby, and honest seats restart with empty disks | 235 | No second result. One was finding 4 |
+| Big repairs | States of 34 to 400 kB, with glitches that repeat and wrong physics, also when suspended and at the finish | 614 | No promise on removals newly broken. Of the 228 with physics that stays wrong, none kept a seat that it had lost before |
+
+Three of the last row lost a result, 12 of 12 each. They had shrunk to a duel with a liar that keeps back its votes, which is what the stop is for.
+Every scenario of the reading that shaped these rules has the outcome and the removals that it had, on four seeds each, but for `winner-dies-after-the-finish`, as was meant.
+
+The league was read, and only finding 2 was run. No way was seen for the last keys to move a finisher, for a late proof to move a place, or for a paper of version 3 or 4 to count by the wrong rules.
+A claim is bound to the rulings that opened its term, which name one life, so two logs or two lives make no proof against an honest key.
+
+## Where the checker is wrong or blind
+
+None of these was changed.
+
+- **The adversary never draws the `fair` bit.** It is not among the fields of a checkpoint in `liar/adversary/wire.rs`, though a written rule can edit it.
+- With such a rule, the checker can say that a record "lacks the last standings that it saw certified". It takes a liar to have called them fair unless an honest seat could have done otherwise.
+  The other two that were traced have no result in `96d1da74` either, with no such rule.
+- Two glitches that repeat, in one seat and in intervals that follow each other, can break promise 1 at the second glitch's frame: in 2 of 158 races, and one of those in `96d1da74` too.
+- `search --races 500 --seed 41 --seats 3` fails races 35, 248 and 498. Each fails with `96d1da74` too. In 35 a seat is back within 10 s and is said to have been away for 12.
+  In 498 two of three restart or die and there is no result, which the checker says was owed. That was not traced.
