@@ -28,7 +28,7 @@ But nearly every second launch is on the first one's machine, where the two can 
 - **Nothing waits for a disk** for more than half a second. A thread of its own does every call.
 - **A file is removed** only if nobody holds it and it has had no stamp for an hour.
 - **The lock is let go at the ending**, so that a later launch can be handed the result.
-- `join` looks at the lock before it binds, since an endpoint with the same key would take the first one's place at the relay.
+- `join` looks at the lock before it binds, since an endpoint with the same key would take the first one's place at the relay. At first that look stamped a frozen holder's file, and the launch then waited 3 s more for its own stamp.
 - The processes of `skidline race` take none. Their launcher never starts two, and two runs with one seed have the same keys.
 
 ## What it costs

@@ -17,7 +17,8 @@ Every roster that is raced [has first lives](W1-a-race-is-run-twice.md), and sta
 
 ## Tests
 
-The row `three-of-four-start` of `crates/lab/tests/bugs/table.rs`.
+The row `three-of-four-start` of `crates/lab/tests/bugs/table.rs`. In `a-lobby-that-says-nothing` too few first lives are left to start, and the rest must be told so in time.
+A lobby counts as undecided only from when its player was last told of an absence. At first any gap restarted that count, and a player was told nothing in 14 of those 20 races.
 
 ## Cost
 

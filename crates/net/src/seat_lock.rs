@@ -92,32 +92,46 @@ fn keep(
     let folder = folder.ok_or(io::Error::other("this user has no folder for locks"))?;
     let file = File::options().write(true).create(true).truncate(false).open(folder.join(name))?;
     let mut is_held = try_lock(&file)?;
-    if !is_held && gives_way && is_beating(&file, || _ = answer.send(None))? {
-        let _it_may_have_gone_on = answer.send(Some(Err(SeatTaken)));
-        return Ok(());
+    if !is_held && gives_way {
+        match watch(&file, || _ = answer.send(None))? {
+            Holder::Gone => is_held = true,
+            Holder::Frozen => {}
+            Holder::Racing => {
+                let _it_may_have_gone_on = answer.send(Some(Err(SeatTaken)));
+                return Ok(());
+            }
+        }
     }
-    // One that goes on beside a frozen holder stamps too, and so keeps a third launch out.
-    let mut stamp = || {
-        is_held = is_held || try_lock(&file)?;
-        file.set_modified(SystemTime::now())
-    };
-    stamp()?;
+    let stamp = || file.set_modified(SystemTime::now());
+    // Not yet on a frozen holder's file, or a launch that only looks would then wait for its own stamp.
+    is_held.then(stamp).transpose()?;
     let _it_may_have_gone_on = answer.send(Some(Ok(())));
     let _they_are_only_empty_files = sweep(&folder);
-    beats.iter().try_for_each(|()| stamp())?;
+    // One that races beside a frozen holder stamps too, and so keeps a third launch out.
+    for () in beats {
+        is_held = is_held || try_lock(&file)?;
+        stamp()?;
+    }
     // A child that was forked meanwhile would keep it.
     file.unlock()
 }
 
+enum Holder {
+    /// The lock is now this process's.
+    Gone,
+    Frozen,
+    Racing,
+}
+
 /// Watches the stamp of a file that another process has locked.
-fn is_beating(file: &File, still_watching: impl Fn()) -> io::Result<bool> {
+fn watch(file: &File, still_watching: impl Fn()) -> io::Result<Holder> {
     let stamp = || file.metadata()?.modified();
     let (mut last, mut since, mut moves) = (stamp()?, now(), 0);
     loop {
         still_watching();
         thread::sleep(RETRY);
         if try_lock(file)? {
-            return Ok(false);
+            return Ok(Holder::Gone);
         }
         let (seen, at) = (stamp()?, now());
         if seen != last {
@@ -125,11 +139,11 @@ fn is_beating(file: &File, still_watching: impl Fn()) -> io::Result<bool> {
         }
         // One stamp may be the last of a holder that is going.
         if moves > 1 {
-            return Ok(true);
+            return Ok(Holder::Racing);
         }
         let is_old = moves == 0 && last.elapsed().is_ok_and(|age| age >= FROZEN);
         if at - since >= if is_old { GLANCE } else { FROZEN } {
-            return Ok(false);
+            return Ok(Holder::Frozen);
         }
     }
 }

@@ -285,6 +285,7 @@ pub const ROWS: &[Row] = &[
     row("R8", "late-for-the-far", &[AtMost(OutPercent, 0.0)]),
     row("R8", "backlog-delays-the-steady", &[]),
     row("R8", "crash-just-after-a-return", &[]),
+    row("R9", "a-lobby-that-says-nothing", &[]),
     row("R9", "three-of-four-start", &[ResultFor(&[0, 1, 2])]),
     row("R23", "two-hung-games-and-a-restart", &[ResultFor(&[0, 3, 4])]),
     row("R23", "hung-game-and-a-leaver", &[ResultFor(&[0])]),

@@ -55,7 +55,8 @@ fn a_launch_goes_on_once_the_holder_has_been_frozen_for_three_seconds_and_keeps_
     let place = tempdir().unwrap();
     let folder = own_folder(place.path()).unwrap();
     let _long = frozen(&folder, "long", FROZEN);
-    assert!(wait_for(&place, "long") < FROZEN / 2);
+    // The first may only have looked, as `join` does before it binds.
+    assert!((0..2).all(|_| wait_for(&place, "long") < FROZEN / 2));
 
     let began = now();
     let first = frozen(&folder, "lately", Duration::ZERO);
