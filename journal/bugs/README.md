@@ -36,6 +36,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W30. A divergent seat's wrong mark was cleared by the snapshot that it loaded](W30-a-loaded-snapshot-clears-a-wrong-mark.md) | fixed | Two glitches in successive intervals remove a seat that runs behind, as they do any other |
 | [W34. A new process took old reports for the state of the race](W34-old-reports-to-a-new-process.md) | fixed | A new process that hears no quorum may halt a little later |
 | [W40. A seat came back with an early clock, and a good line lost inputs](W40-back-with-an-early-clock.md) | fixed | None measured |
+| [W40. A restart could still undo a settled frame](W40-a-restart-undoes-a-settled-frame.md) | fixed | [R22](R22-new-process-may-not-halt.md) is a little wider |
 | [X10. One glitch in a duel left no result](X10-glitch-in-a-duel.md) | fixed | A cheat in a duel can have its rival simulate each frame twice |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
