@@ -1,6 +1,7 @@
 # When in a frame to show it
 
 > This is about a game that is woken whenever the session asks. For a display, see [display.md](display.md).
+> How large the cushion is has since changed: [rare-waits.md](rare-waits.md).
 
 Six frames of delay and two of rollback are 133.3 ms. `edge` has links of 133 ms, and a home uplink takes about 1 ms to
 send each datagram, so with seven peers some inputs are always a little late. The first version already let a refresh

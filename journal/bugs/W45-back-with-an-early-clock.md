@@ -1,4 +1,4 @@
-# W40. A seat came back with an early clock, and a good line lost inputs
+# W45. A seat came back with an early clock, and a good line lost inputs
 
 **State:** fixed. **Found by:** the search (seed 91001, race 3596).
 
@@ -28,7 +28,7 @@ What is left is a longer delay that seat 1 takes when both of its rivals are sil
 - Jurors could refuse to vouch for an early stream. But liars can draw a suspended seat's clock on, and would then keep it out.
 
 ## Tests
-The W40 rows of `crates/lab/tests/bugs/table.rs`, `a_seat_that_is_out_behind_a_full_uplink_keeps_the_others_time` in `crates/lab/tests/faults/poor_lines.rs`, and
+The W45 rows of `crates/lab/tests/bugs/table.rs`, `a_seat_that_is_out_behind_a_full_uplink_keeps_the_others_time` in `crates/lab/tests/faults/poor_lines.rs`, and
 `to_a_seat_that_is_out_or_just_back_very_old_streams_are_a_crowd_however_usual` in the witness's.
 
 ## Cost

@@ -1,0 +1,56 @@
+# A cushion that goes by rare waits
+
+The cushion went by shares of the last 120 frames' waits. On one continent it was a whole frame where none was needed (lag 7.5), and across the world it was too short (stall 0.21%).
+A stall is a rare wait, and no share of the usual ones. All figures are simulated, on 60 Hz displays unless they are the population's. Lag is in frames, and stall in per cent.
+
+## What was built
+
+1. **Peaks.** The cushion goes by the longest wait of each half second, and rises to what has come twice in a minute. After a stall a display stays behind, and eases back.
+2. **A lone far seat signs sooner.** On `friend` the mean lag is 7.0, for 8.6. The far player's own is 14, for 12.3.
+3. **A spiky line signs 3 frames sooner** among near peers, and jurors leave time for the words in its deadline. Two spiky races of the last five start the next that way.
+
+A first trial of these three gave, in 16 races each (lag / stall):
+
+| | metro | world | edge | jitter | home | poor-wifi | dropout |
+|---|---|---|---|---|---|---|---|
+| before | 7.5 / 0.03 | 11.6 / 0.21 | 16.0 / 0.03 | 13.8 / 0.44 | 7.5 / 0.85 | its owner 13.5 / 3.79 | 11.7 / 0.90 |
+| the trial | 6.1 / 0.03 | 12.3 / 0.03 | 16.2 / 0.03 | 15.0 / 0.05 | 7.2 / 0.46 | 19 / 1.13 | 13.2 / 0.51 |
+
+[The figures](../docs/figures.md) have what was kept.
+
+## The tail of lag
+
+That trial bought stall with too much lag. These are 160 races of the population, of 60 s, on the seed that was used for tuning. *Wired* players have no fault of their own.
+
+| | mean lag: all, wired | p99 lag: all, wired | mean stall: all, wired | inputs lost by each |
+|---|---|---|---|--:|
+| before | 7.99, 7.91 | 13.0, 12.0 | 0.87, 0.40 | 8.3 |
+| the trial: 25 ms for rare waits, and a seat's own spikes in full | 8.22, 7.35 | 15.9, 14.0 | 0.72, 0.29 | 7.2 |
+| 12 ms, and nothing for its own | 7.83, 7.13 | 14.0, 13.9 | 0.79, 0.32 | 7.2 |
+| 25 ms, nothing for its own, and no staying behind | 8.03, 7.30 | 14.0, 13.0 | 0.85, 0.36 | 7.2 |
+| **16 ms, and rare waits only while cushion and extra delay are under 110 ms** | 7.93, 7.19 | 14.0, 13.0 | 0.78, 0.32 | 7.3 |
+| that, but spiky lines don't sign sooner | 7.58, 7.23 | 14.0, 13.0 | 0.85, 0.39 | 7.8 |
+| that, with poor Wi-Fi and cellular lines known from the start | 7.99, 7.11 | 14.0, 13.0 | 0.58, 0.26 | 6.9 |
+
+The last frame of the wired players' p99 is the worldwide races. There the farthest seats need 13 for a stall under 0.1%, and had 12.
+
+## What the tests found
+
+| what went wrong | the mend |
+|---|---|
+| The model: two liars of five made a good line take 10 frames, as a loner | It goes by the lower middle way, and most jurors must each find nearly all the rest near. Liars can still seem far to a seat that has at most one honest neighbour, so the model allows that seat its true distance less 3 frames |
+| With all seats 125 ms apart, all were loners in the countdown. Their short deadlines then kept them so, and good lines lost inputs in 12 races of 20 | No delay before there are marks, and a deadline counts with its seat's extra delay |
+| Among three, spikes of both rivals passed for a seat's own, and cost it 3 frames for good | It takes four jurors to tell |
+| Waits that rose and stayed were followed only when they were half of 20 s. Three beggars cost 6.9% of stall, for 4.6 | What lasts for three peaks is covered up to 110 ms, and for six in full: 2.3% |
+| One long wait in the countdown cost 0.6 frames for a minute | The first peaks count as no longer than the next |
+| A lag switch that acts once a second cost 4.2%, for 1.7, and was never benched | A wait that comes in four of twelve half seconds is covered, up to a few frames. On a display that took `more/lag-switch` from 1.34 to 1.04%, for 0.99 before |
+| A game that comes when asked froze for 48 ms while a snapshot was served | It keeps its 7.2 ms where inputs have little time to spare, as before |
+| A restarted seat on a far network was slow to take the delay of its probation | A new process works out its streams' ages in every fifth beat, not every thirtieth |
+| A seat on a far and jittery network stayed out, since its links at their best were within the allowance | A seat that is out goes by its usual round trips. In that race it is back in 1.5 s |
+
+## Wrong guesses
+
+- A loner that signed 1 or 2 frames less soon had the same lag itself, and the others had 0.1 and 0.9 more.
+- To leave out the first peaks altogether let one spike be the median of the few that were left.
+- A longer cushion did nothing for the beggars' stall. It was the time that it took to get there.
+- A cushion of 250 ms kept suspended seats out, since `keeps_up` allows 14 frames.
