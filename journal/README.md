@@ -39,8 +39,11 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [ratings](ratings.md), [receipts](receipts.md) | A race is one run and not seven duels, and a receipt names a commit so that one short request checks them all. |
 | | [abandoned-races](abandoned-races.md) | An abandoned race is rated as it last stood. Whoever likely quit was fined, until that hit the innocent too often. |
 | **The code** | [structure](structure.md) | One owner for each piece of state. |
+| | [builds](builds.md) | A quick profile and gate, and the protocol as a crate. |
+| | [big-repairs](big-repairs.md) | A big state is played again first, and fetched if that is wrong too. |
 | | [frozen](frozen.md), [twelve](twelve.md) | Old versions are read by a crate that uses no other. Twelve seats, on a wire with room for sixteen. |
 | **Checking** | [simulator](simulator.md), [processes](processes.md) | One network model, for a virtual clock and for real processes. |
+| | [population](population.md) | Designs are compared on races as players really have them. |
 | | [checker](checker.md) | The checker asks what each seat was owed. |
 | | [adversary](adversary.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [found-races](found-races.md) | Bred liars, a model with time, fuzzers, and a direct test for each race that was found. |
 

@@ -1,7 +1,7 @@
 # The bugs
 
 One page for each: how it showed, what caused it, what was done, which test shows it, and what that cost. An open one has a test that is expected to fail, and a line in
-[the README](../../README.md#known-issues). [X](X-no-fix.md) has those with no fix. [costs](costs.md) measures all the fixes together, and [races](races.md) gives each simulated race before and after.
+[the known issues](../../docs/known-issues.md). [X](X-no-fix.md) has those with no fix. [costs](costs.md) measures all the fixes together, and [races](races.md) gives each simulated race before and after.
 
 ## A race gives a wrong answer
 

@@ -1,5 +1,5 @@
-//! The README's known issues. Each test demands what a player would want, and is expected to fail.
-//! Once it passes, move its races to the table and take the issue out of the README.
+//! Those of `docs/known-issues.md`. Each test demands what a player would want, and is expected to fail.
+//! Once it passes, move its races to the table and take the issue off that page.
 //!
 //! A race belongs here only if it fails on most seeds, or any change of timing would flip its test. `SEEDS=N` counts them.
 
