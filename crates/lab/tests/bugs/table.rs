@@ -42,8 +42,18 @@ const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7];
 
 pub const ROWS: &[Row] = &[
     // A seat that comes back from behind a full uplink costs no other an input.
-    row("W45", "back-with-an-early-clock", &[Races(1, 100)]).unchecked(),
-    row("W45", "restarts-behind-a-full-uplink", &[Races(1, 100)]).unchecked(),
+    row(
+        "W45",
+        "back-with-an-early-clock",
+        &[Races(1, 100), OneResult, SettledIsFinal, NobodyRemoved],
+    )
+    .unchecked(),
+    row(
+        "W45",
+        "restarts-behind-a-full-uplink",
+        &[Races(1, 100), OneResult, SettledIsFinal, NobodyRemoved],
+    )
+    .unchecked(),
     // A seat that gives up is never ranked last for it.
     row("W2", "paused-quorum-removes-the-awake", &[NobodyRemoved, ResultFor(ALL)]),
     row("W2", "quorum-paused-for-over-a-minute", &[NobodyRemoved]),
