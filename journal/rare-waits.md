@@ -34,6 +34,15 @@ That trial bought stall with too much lag. These are 160 races of the population
 
 The last frame of the wired players' p99 is the worldwide races. There the farthest seats need 13 for a stall under 0.1%, and had 12.
 
+On a seed that was not used for tuning, the finished rules gave this in 120 races:
+
+| | mean lag: all, wired | p99 lag: all, wired, 30 Hz | mean stall: all, wired | wired stall at p99 | inputs lost by each |
+|---|---|---|---|--:|--:|
+| before | 8.10, 7.87 | 15, 13, 16 | 0.78, 0.33 | 1.72 | 6.9 |
+| after, with no line known from earlier races | 8.09, 7.18 | 15, 13, 16 | 0.58, 0.26 | 1.09 | 6.6 |
+
+Poor Wi-Fi and cellular players pay for it: their mean lag is 10.6, for 8.9, and their stall 1.29, for 1.77.
+
 ## What the tests found
 
 | what went wrong | the mend |

@@ -12,9 +12,9 @@ A juror is lenient while half of the others are later than usual, but it had got
 ## Fix
 A suspended seat takes the queue that it has measured on its way out off the round trip (`policy/pacing.rs::steering`).
 
-A process that starts behind the queue has never seen it empty, and can't tell it from distance. So a seat that is out, or has been back for under 4 s, also takes any stream that is over 20 frames old for late, however usual (`attendance/witness.rs::is_crowded`).
+A process that starts behind the queue has never seen it empty, and can't tell it from distance. So a seat that is out, or has been back for under 4 s, also takes any stream for late that is over 10 frames old and beyond the other jurors' deadline, however usual (`attendance/witness.rs::is_crowded`).
 
-| races of 100 that were flagged, with a spike on seat 0 every 2 s | before | the first alone | both, in 200 |
+| races of 100 that were flagged, with a spike on seat 0 every 2 s | before | the first alone | both, at a bound of 20 frames, in 200 |
 |---|--:|--:|--:|
 | the queue fills in the countdown: in all; for a lost input, of the first ten flags | 15; 7 | 2; 0 | 4; 0 |
 | the seat restarts behind it | 9; 5 | 8; 3 | 9; 0 |
@@ -22,6 +22,7 @@ A process that starts behind the queue has never seen it empty, and can't tell i
 What is left is a longer delay that seat 1 takes when both of its rivals are silent at once, which it can't tell from its own line ([C4](C4-false-alarms.md)).
 
 ## What failed, or was not tried
+- A fixed bound of 20 frames still lost 20 inputs in one race of 100, when both rivals had a spike just after the clock was set right.
 - Dropping the rule that holds a returning juror to the others' deadlines ended the losses in the first row, and not in the second.
 - To take the queue off for racing seats too was not kept. By reasoning, two that both do so each see the other late, and fall back for ever.
 - To believe no round trip over 400 ms does the same on a network that really is so far.
@@ -29,7 +30,7 @@ What is left is a longer delay that seat 1 takes when both of its rivals are sil
 
 ## Tests
 The W45 rows of `crates/lab/tests/bugs/table.rs`, `a_seat_that_is_out_behind_a_full_uplink_keeps_the_others_time` in `crates/lab/tests/faults/poor_lines.rs`, and
-`to_a_seat_that_is_out_or_just_back_very_old_streams_are_a_crowd_however_usual` in the witness's.
+`to_a_seat_that_is_out_or_just_back_streams_beyond_the_others_patience_are_a_crowd_however_usual` in the witness's.
 
 ## Cost
 None was measured. With a queue of 250 ms a seat is out for as long as before (5.6% of the race at the median, in 14 races).

@@ -96,8 +96,7 @@ known! {
     a_seat_on_a_narrow_line_is_back_in_five_seconds_however_rare_checkpoints_are, "known issue R7":
         "slow-catch-up-on-a-narrow-line" => Checked;
     a_seat_at_180_ms_that_is_put_out_gets_back_in, "known issue R7":
-        "put-out-once-at-180-ms" => Checked,
-        "put-out-once-at-174-ms" => Checked;
+        "put-out-once-at-180-ms" => Checked;
     no_seat_is_too_far_to_pass_its_probation, "known issue R7":
         "probation-on-a-far-clumpy-line" => Checked;
     a_seat_that_rejoins_beside_liars_loses_no_input, "known issue R8":

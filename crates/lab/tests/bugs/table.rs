@@ -276,6 +276,7 @@ pub const ROWS: &[Row] = &[
     row("R6", "clock-jump-stops-steering", &[]),
     row("R6", "nothing-decided", &[Races(0, 75)]),
     row("R6", "bloated-pause", &[AtMost(OutPercent, 20.0)]),
+    row("R7", "put-out-once-at-174-ms", &[]),
     row("R7", "restarts-earn-the-bench", &[BackWithin(3, 300)]),
     row("R7", "a-frame-late-now-and-then", &[]),
     row("R7", "never-in-time-for-long", &[]),
