@@ -36,6 +36,20 @@ make every reader of a datagram need the roster.
 
 Median stall was 0, 0.42 and 0.69% before, and 0, 0.45 and 0.61% after.
 
+With `MAX_SEATS` at 8 and at 12, 24 searched races left the same bytes in every file.
+
+**CPU** is in millions of instructions under callgrind, for one race of 10 s on `world` with eight seats, built as `release`, which has no link-time optimisation.
+
+| | |
+|---|---|
+| before | 4,664 |
+| the wider wire alone | 5,573. Of that, 217 clear a packet's longer buffer, which callgrind counts by the byte |
+| twelve seats, with the encryption and new rules that came meanwhile | 6,072 |
+| and `#[inline]` on the small methods of `Seat` and `Seats` | 5,658 |
+
+A `min` in place of a `%` in `Seat::index` had stopped the compiler from inlining it across crates. On a loaded machine, four races of 30 s took 1.50, 1.53, 1.56 and 1.61 s of CPU before, and 1.47, 1.60, 1.61 and 1.92 s
+at the end. It was not measured under `dist`.
+
 **Memory was the wrong guess.** Four more bytes of deadlines took four calm sessions from under their limit of 1,088 KiB to 1,104, since each keeps three seconds of rolls, and twelve places in
 each would have added 400 more. A roll now has places only for the seats of its race, and a mark's terms take a byte each and not two. With room for twelve it is 1,005 KiB.
 The flood of every kind of part then grew by 70 KiB in its second half, where 67.5 are allowed. Each message that is passed on keeps a `Resend` for every seat, and a quarter of that was padding.
@@ -54,5 +68,9 @@ Six races of 60 s each, medians. The four more seats are spread over the same re
 The worst of the six on `world` with a stick stalled 0.67% and sent 809 kbit/s. There the scheduler leaves out copies to stay within the line, so twelve with sticks need the whole megabit.
 
 The quorum's formula needed no change: 6 of 9 or 10, and 7 of 11 or 12. Any two share two seats, and each has two more than the liars can be. Nine and eleven are like five and seven: a minority can deny the result.
+
+The first 60 races of `search --seats 12 --seed 1` were run once each, and 59 kept every promise. In [the other](data/twelve-on-thin-lines.toml), two seats have uplinks of 536 and 569 kbit/s behind queues of 600 ms. The race
+stalls 21%, and three steady seats take a longer delay, which the checker flags. It ends with one result. With those two uplinks raised by 11/7, or with queues of 50 ms, nothing is flagged. **That is not mended:** the search
+draws lines for a race of eight, and twelve need about half as much again. A search of 150 was stopped after 13 minutes of CPU, with nothing printed.
 
 The lobby, the page and the league still make races of up to eight. The Python audit and the rig know only eight, and the model checks no larger race than it did.

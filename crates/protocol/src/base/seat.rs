@@ -24,11 +24,13 @@ pub struct Seat(u8);
 
 impl Seat {
     /// The seat at `index`, if a race can have one.
+    #[inline]
     pub fn new(index: usize) -> Option<Seat> {
         (index < MAX_SEATS).then_some(Seat(index as u8))
     }
 
     /// Its position in the roster.
+    #[inline]
     pub fn index(self) -> usize {
         // It is less already. Saying so spares every lookup its check.
         usize::from(self.0).min(MAX_SEATS - 1)
@@ -43,6 +45,7 @@ impl TryFrom<u8> for Seat {
 }
 
 impl From<Seat> for u8 {
+    #[inline]
     fn from(seat: Seat) -> u8 {
         seat.0
     }
@@ -68,46 +71,55 @@ impl Seats {
     pub const USUAL: Seats = Seats(u16::MAX >> (WIRE_SEATS - USUAL_SEATS));
 
     /// Seats `0..count`.
+    #[inline]
     pub fn first(count: usize) -> Seats {
         Seats(Seats::ALL.0.unbounded_shr(MAX_SEATS.saturating_sub(count) as u32))
     }
 
     /// Whether `seat` is in the set.
+    #[inline]
     pub fn contains(self, seat: Seat) -> bool {
         self.0 & (1 << seat.0) != 0
     }
 
     /// Adds `seat`.
+    #[inline]
     pub fn insert(&mut self, seat: Seat) {
         self.0 |= 1 << seat.0;
     }
 
     /// Takes `seat` out.
+    #[inline]
     pub fn remove(&mut self, seat: Seat) {
         self.0 &= !(1 << seat.0);
     }
 
     /// This set and `seat`.
+    #[inline]
     pub fn with(self, seat: Seat) -> Seats {
         self | seat.into()
     }
 
     /// This set less `seat`.
+    #[inline]
     pub fn without(self, seat: Seat) -> Seats {
         self - seat.into()
     }
 
     /// How many seats it has.
+    #[inline]
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
 
     /// Whether it has none.
+    #[inline]
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }
 
     /// Its seats, lowest first.
+    #[inline]
     pub fn iter(self) -> SeatsIter {
         SeatsIter(self)
     }
@@ -124,6 +136,7 @@ pub struct SeatsIter(Seats);
 
 impl Iterator for SeatsIter {
     type Item = Seat;
+    #[inline]
     fn next(&mut self) -> Option<Seat> {
         let seats = std::num::NonZeroU16::new(self.0.0)?;
         self.0.0 &= self.0.0 - 1;
@@ -134,6 +147,7 @@ impl Iterator for SeatsIter {
 impl IntoIterator for Seats {
     type Item = Seat;
     type IntoIter = SeatsIter;
+    #[inline]
     fn into_iter(self) -> SeatsIter {
         self.iter()
     }
@@ -155,6 +169,7 @@ impl TryFrom<u16> for Seats {
 }
 
 impl From<Seat> for Seats {
+    #[inline]
     fn from(seat: Seat) -> Seats {
         Seats(1 << seat.0)
     }
@@ -162,6 +177,7 @@ impl From<Seat> for Seats {
 
 impl BitOr for Seats {
     type Output = Seats;
+    #[inline]
     fn bitor(self, other: Seats) -> Seats {
         Seats(self.0 | other.0)
     }
@@ -169,6 +185,7 @@ impl BitOr for Seats {
 
 impl BitAnd for Seats {
     type Output = Seats;
+    #[inline]
     fn bitand(self, other: Seats) -> Seats {
         Seats(self.0 & other.0)
     }
@@ -176,6 +193,7 @@ impl BitAnd for Seats {
 
 impl BitXor for Seats {
     type Output = Seats;
+    #[inline]
     fn bitxor(self, other: Seats) -> Seats {
         Seats(self.0 ^ other.0)
     }
@@ -183,6 +201,7 @@ impl BitXor for Seats {
 
 impl Sub for Seats {
     type Output = Seats;
+    #[inline]
     fn sub(self, other: Seats) -> Seats {
         Seats(self.0 & !other.0)
     }
