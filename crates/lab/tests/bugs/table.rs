@@ -41,6 +41,9 @@ impl Row {
 const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7];
 
 pub const ROWS: &[Row] = &[
+    // A seat that comes back from behind a full uplink costs no other an input.
+    row("W45", "back-with-an-early-clock", &[Races(1, 100)]).unchecked(),
+    row("W45", "restarts-behind-a-full-uplink", &[Races(1, 100)]).unchecked(),
     // A seat that gives up is never ranked last for it.
     row("W2", "paused-quorum-removes-the-awake", &[NobodyRemoved, ResultFor(ALL)]),
     row("W2", "quorum-paused-for-over-a-minute", &[NobodyRemoved]),
@@ -285,6 +288,7 @@ pub const ROWS: &[Row] = &[
     row("R8", "late-for-the-far", &[AtMost(OutPercent, 0.0)]),
     row("R8", "backlog-delays-the-steady", &[]),
     row("R8", "crash-just-after-a-return", &[]),
+    row("R9", "a-lobby-that-says-nothing", &[]),
     row("R9", "three-of-four-start", &[ResultFor(&[0, 1, 2])]),
     row("R23", "two-hung-games-and-a-restart", &[ResultFor(&[0, 3, 4])]),
     row("R23", "hung-game-and-a-leaver", &[ResultFor(&[0])]),
