@@ -44,6 +44,8 @@ Each of those had a liar, in a race of three to six. On 16 seeds:
 
 The first two were traced, and are the cost that W40 names. Among three, four or five a quorum is all of the others. So one liar is enough: it votes for the admission, and then reports a word that the new process can't match.
 
+One more has no liar. In `a-restart-loses-its-second-link`, `96d1da74` finishes 9 of 16. Version 5 finishes none, also just before W40, and the checker says that a result was owed. It looks like [R22](bugs/R22-new-process-may-not-halt.md), and was not traced.
+
 In `a-divergent-seat-comes-back-late` a seat whose physics stays wrong was removed in 15 of 16 races just before W40, and in 1 of 16 with it and the changes that came with it. The race ends first: 12 s longer, it is removed in 8 of 8. The checker holds both to be in time.
 
 ## What held
