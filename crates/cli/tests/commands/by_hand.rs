@@ -116,6 +116,15 @@ fn a_race_that_has_begun_is_not_run_again_from_the_same_disks() {
 }
 
 #[test]
+fn a_peer_of_a_race_of_nine_traces_every_seats_input() {
+    let bench = enrol(&Vec::from_iter(7621..7630));
+    let peers = Vec::from_iter((0..9).map(|seat| peer(&bench, seat, "--seconds 2")));
+    peers.into_iter().for_each(|it| drop(it.ok()));
+    let settled = bench.events("seat-8.jsonl", "settle");
+    assert_eq!(settled[0]["inputs"].as_array().unwrap().len(), 9);
+}
+
+#[test]
 fn peers_that_are_set_up_differently_say_how_and_who() {
     let bench = enrol(&[7051, 7052]);
     let said = [0, 1].map(|seat| peer(&bench, seat, &format!("--seconds {}", 3 + seat)));
