@@ -23,11 +23,17 @@ There were four ways past the last life's word, and each stood in for the one th
 ## Fix
 A halted peer goes on reporting its word, as far as its halt. A new process is past its last life's once it has decided the words of a quorum that knew of its admission, or all have answered. Until then it neither halts, gives its word, nor counts itself.
 A presence carries a word, so that works through a relay. The other ways are deleted. A peer counts itself as far as another would count it, and words must be enough after each removal.
+A new process's own word and halt are never short of the word that it passed. It takes over its last life's wait at each seat's first report that has its admission, since it may never pass that word.
 
 ## What failed
 - **A second flag for words,** beside the old ways to halt. `restart-never-believes` lost its result: the new process heard its quorum only while they were stopped, and one then died.
 - **Going by the words that had been compared.** Loading a snapshot forgets those, and the same race failed again. The first word of each seat is now kept, and compared afresh.
 - **Asking whether a juror could have decided more** (for 2) was exact, but needed that juror's halt where its game had stopped, and a rule for whose life the halt was. The word in a halted peer's report makes all of that needless.
+- **Passing by the history alone.** A word stops 30 frames short of what the game is free to sign. So a process whose game was still at frame 120 passed a word on 318, and then gave its own, and halted, at 298.
+  Waiting for the game would be safe, but a naming stops the game, so such a process could never halt. It keeps the word that it passed instead. The model has no such limit on words, and so checks neither.
+- **Taking over the wait only on passing the word.** A process that raced on without passing it never learned of a long standstill.
+
+A liar can hand a new process its last life's halt. That is no further hole: a process takes in no halt of its own seat, so it votes only by its own.
 
 ## Tests
 In `crates/sync/src/node/tests/permits.rs`, from `a_process_that_is_not_admitted_does_not_count_itself` on. The model's mutants `stranger_counts_itself` (1), `holding_is_enough` (2), `heir_takes_any_side` (3) and `removals_ignored` (8) are the old rules.

@@ -9,7 +9,7 @@ use crate::protocol::log::{Enacted, Entry, Log, Vote};
 use crate::protocol::message::Message;
 use crate::protocol::ruling::{Height, Ruling};
 use crate::protocol::signing::{Certificate, Signed};
-use crate::{Bytes, Frame, Hash, Life, PerSeat, Roster, Seat, Signature, Time};
+use crate::{Bytes, Frame, Hash, Life, PerSeat, Roster, Seat, Seats, Signature, Time};
 use instance::Instance;
 use join_requests::JoinRequests;
 use standstill::Standstill;
@@ -24,7 +24,10 @@ pub struct Consensus {
     join_requests: JoinRequests,
     /// This process began the race, or has since learned enough of it to vote.
     caught_up: bool,
-    may_halt: bool,
+    /// The word that it went by to pass that of its seat's last life.
+    passed_word: Option<Frame>,
+    /// The seats that have reported since they knew that this process is admitted.
+    informed: Seats,
     /// The earliest word that each seat has given since it knew that this process is admitted.
     informed_words: PerSeat<Option<(Frame, Bytes<4>)>>,
 }
@@ -41,7 +44,8 @@ impl Consensus {
             standstill: Standstill::default(),
             join_requests: JoinRequests::default(),
             caught_up: false,
-            may_halt: false,
+            passed_word: None,
+            informed: Seats::NONE,
             informed_words: PerSeat::default(),
         }
     }
@@ -145,11 +149,23 @@ impl Consensus {
 
     /// Whether this process is known to have decided, alike, every frame that was settled by the word of an earlier one of its seat.
     pub fn may_halt(&self) -> bool {
-        self.may_halt
+        self.passed_word.is_some()
     }
 
-    pub fn handle_last_word_passed(&mut self) {
-        self.may_halt = true;
+    /// No later frame was settled by the word of an earlier process.
+    pub fn passed_word(&self) -> Option<Frame> {
+        self.passed_word
+    }
+
+    pub fn handle_last_word_passed(&mut self, word: Frame) {
+        self.passed_word = Some(word);
+    }
+
+    /// Takes seats that have reported since they knew that this process is admitted. Says whether any is new.
+    pub fn handle_informed(&mut self, seats: Seats) -> bool {
+        let is_news = !(seats - self.informed).is_empty();
+        self.informed = self.informed | seats;
+        is_news
     }
 
     pub fn informed_word(&self, seat: Seat) -> Option<(Frame, Bytes<4>)> {
@@ -158,7 +174,7 @@ impl Consensus {
 
     /// Takes a word of `seat`, which it gave with a log of that `height`.
     pub fn handle_word(&mut self, seat: Seat, word: (Frame, Bytes<4>), height: Height) {
-        if !self.may_halt
+        if !self.may_halt()
             && self.log.lineup().admits(self.me, self.life)
             && height >= self.log.height_for_life_of(self.me)
             && self.informed_words[seat].is_none_or(|earliest| word.0 <= earliest.0)

@@ -214,6 +214,40 @@ fn a_peer_whose_game_lags_does_not_count_itself_beyond_its_own_word() {
     assert_eq!(["1234", "5"].map(|by| rig.word(by, 200).stands()), [178, 200]);
 }
 
+/// Its last life's word may have settled frame 318, and the next new process goes by this one's.
+#[test]
+fn a_new_process_whose_game_lags_gives_no_less_than_the_word_that_it_has_passed() {
+    let mut rig = heir(330);
+    assert_eq!(rig.word("12345", 318).own_word(), Some(318));
+}
+
+/// Its game is given no frame until the strike, so it can't wait for that to catch up.
+#[test]
+fn a_new_process_whose_game_lags_still_halts() {
+    let mut rig = heir(320);
+    assert_eq!(rig.name(7).word("12345", 318).due_halt(), Some(318));
+    assert_eq!(rig.deliberate().own_word(), Some(318));
+}
+
+#[test]
+fn a_word_beyond_those_of_a_quorum_does_not_raise_that_of_a_new_process() {
+    let mut rig = heir(330);
+    rig.word("7", 325).word("123", 310).report("45", holding(110));
+    assert_eq!(rig.take_stock().own_word(), Some(310));
+}
+
+/// A liar showed a naming to its last life alone, which halted at frame 125. It passes both on now.
+#[test]
+fn a_new_process_does_not_vote_to_strike_by_the_halt_of_its_last_life() {
+    let mut rig = heir(132);
+    assert_eq!(rig.word("12345", 130).own_word(), Some(130));
+    let old = Message::Halt(rig.field.sign(0, Halt { turn: 0, after: Frame(125) }));
+    rig.name(7).halt("123456", 125).send(1, Part::Gossip(Box::new(old)));
+    assert!(!rig.accepts(strike("7", 125)));
+    assert_eq!(rig.own_halt(), Some(130));
+    assert_eq!([125, 130].map(|after| rig.accepts(strike("7", after))), [false, true]);
+}
+
 /// The log may have recorded two of the three removals. Then seats 3, 4, 5 and a liar are a quorum.
 #[test]
 fn words_must_be_enough_after_each_removal_that_the_log_has_yet_to_record() {
