@@ -41,6 +41,8 @@ In `crates/sync/src/node/tests/permits.rs`, from `a_process_that_is_not_admitted
 ## Cost
 [R22](R22-new-process-may-not-halt.md) is wider. A new process that never hears a quorum of the others could not help to strike. Now its word doesn't count either, even once it races, so a race that needs that word has no result.
 It takes a crash within a round trip of the admission, or liars who vote for that and then give no word. They could as well have refused their votes.
+Among three, four or five a quorum is all the others, so one liar is enough, and a word that the new process can never match does as well as none. The lab's `last_gasp` and `black_hole` give such words.
+`a-restart-beside-a-last-gasp` had a result in 8 of 8 races before, and has none in 8. `two-restarts-in-turn-beside-a-black-hole` had one in 16 of 16, and has none in 16. Both are among R22's tests.
 
 No rule that decides by what peers send today does better. Among four, let one seat fall silent just as another is admitted. To the other two that looks the same as a fork whose other side has settled with the last life's word.
 Votes for an admission could carry their voters' words, but then a voter must give no more words until it knows the outcome, which freezes the screens. That was not tried.

@@ -93,6 +93,9 @@ known! {
         "a-death-and-three-clocks-that-jump" => Checked;
     a_restart_beside_a_liar_of_four_costs_no_result, "known issue R22":
         "restart-beside-a-liar-of-four" => ResultFor(&[0]);
+    a_liar_whose_word_a_new_process_cannot_match_costs_no_result, "known issue R22":
+        "a-restart-beside-a-last-gasp" => ResultFor(&[1]),
+        "two-restarts-in-turn-beside-a-black-hole" => ResultFor(&[3]);
     a_seat_on_a_narrow_line_is_back_in_five_seconds_however_rare_checkpoints_are, "known issue R7":
         "slow-catch-up-on-a-narrow-line" => Checked;
     a_seat_at_180_ms_that_is_put_out_gets_back_in, "known issue R7":
