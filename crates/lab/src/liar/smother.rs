@@ -109,6 +109,10 @@ impl Cheat for Pad {
         }
         // It must be back in time, however little it has padded, and is given no term while its stream flows.
         let is_late = forger.held[turn.outsiders().iter().next().unwrap_or(me)] > self.at - 180;
+        // Terms that it has no time to pad would only use up its window.
+        if is_late && self.stock.first().is_some_and(|it| it.term() == term) {
+            self.terms = term;
+        }
         let mut is_full = true;
         for to in turn.outsiders().filter(|_| term > 0 && !is_late) {
             let held =
