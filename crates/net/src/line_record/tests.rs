@@ -1,0 +1,40 @@
+use super::*;
+
+#[test]
+fn two_spiky_races_of_the_last_five_make_a_line_spiky() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("spikes.txt");
+    note(&path, false).unwrap();
+    assert!(!path.exists(), "a calm line leaves no file");
+    let after = |race: char| {
+        note(&path, race == 'x').unwrap();
+        if is_spiky(&path) { 's' } else { '-' }
+    };
+    assert_eq!(String::from_iter("x...x.xx....".chars().map(after)), "----s-sssss-");
+}
+
+#[test]
+fn a_record_that_is_spoilt_is_taken_for_none() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("spikes.txt");
+    fs::write(&path, [0, 255, 7]).unwrap();
+    assert!(!is_spiky(&path) && !is_spiky(folder.path()));
+    assert!(note(folder.path(), true).is_err());
+}
+
+#[test]
+fn the_next_race_is_told_once_of_the_spikes_of_those_before() {
+    let folder = tempfile::tempdir().unwrap();
+    let (data, path) = (DataFolder::new(folder.path()), folder.path().join("spikes.txt"));
+    let soon = |mut is_done: Box<dyn FnMut() -> bool + '_>| {
+        let nap = || std::thread::sleep(Duration::from_millis(10));
+        assert!((0..3000).inspect(|_| nap()).any(|_| is_done()));
+    };
+    fs::write(&path, "x").unwrap();
+    let mut record = LineRecord::new(&data);
+    (0..3).for_each(|_| record.handle_ending(Some(true)));
+    soon(Box::new(|| races(&path) == b"xx"));
+    let mut next = LineRecord::new(&data);
+    soon(Box::new(|| next.poll_spiky()));
+    assert!(!next.poll_spiky());
+}
