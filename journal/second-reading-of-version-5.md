@@ -1,7 +1,7 @@
 # A second reading of version 5
 
 A model that wrote none of it read every change since `96d1da74` to a checker, a limit, the gate, a fault scenario or an existing test, and then the cipher and the rule for a new process.
-It built nothing. It ran 16 simulated races, which are named below. All else is by reading.
+It built nothing. It ran 16 simulated races of the scenarios that are named below, and a few of R6. All else is by reading.
 
 The question for each change was whether it passes what used to fail, and if so whether a player would agree that it should.
 
@@ -9,14 +9,17 @@ The question for each change was whether it passes what used to fail, and if so 
 
 | | finding | what would be as strict, or sound | state |
 |---|---|---|---|
-| A | A new process takes its last life's halt for its own, since a `Halt` names no life and an admission ends no turn. It can so vote to strike a frame on which it gave its word. It takes a liar, a restart and cuts. Version 4 has it too. The model's halts name a term, so it can't see this. | The model's rule: only a halt of its own term is a process's own. | open |
-| B | A new process is past its last life's word by its history, but its own word is capped by its game. After a slow load it reports less than its last life settled, and a second new process goes by that. It takes two restarts, a liar and cuts. | It is past only once it may also promise as far as the words that it goes by. | open |
-| C | A new process takes over a standstill for the second time only once it is past that word, which racing no longer brings. Its test was given a word that the snapshot passes. | Take it over on a quorum's reports from after the admission. | open |
-| E | The checker's excuse for a loner's longer delay counts jitter as distance, and only steady seats as near. On `jitter` any wired seat may take 5 frames unflagged. | The rule's own conditions: no jitter, a near group, and the median way. | open |
-| F | The model's `NoDelayImposed` excuses a far seat even where the honest rest are far from one another. | Excuse it only beside a group that truly is near. | open |
-| G | The two rows for a seat that is back with an early clock skip the checker, and demand only that one seat races. | Also `OneResult`, `SettledIsFinal` and `NobodyRemoved`. | open |
+| B | A new process is past its last life's word by its history, but its own word is capped by its game. After a slow load it reports less than its last life settled, and a second new process goes by that. It takes two restarts, a liar and cuts. | Its word and halt are never short of the word that it passed. | mended, and read again |
+| C | A new process takes over a standstill for the second time only once it is past that word, which racing no longer brings. Its test was given a word that the snapshot passes. | Take it over on a quorum's reports from after the admission. | mended, and read again |
+| E | The checker's excuse for a loner's longer delay counts jitter as distance, and only steady seats as near. On `jitter` any wired seat may take 5 frames unflagged. | The rule's own conditions: no jitter, a near group, and the median way. | mended, and read again |
+| F | The model's `NoDelayImposed` excuses a far seat even where the honest rest are far from one another. | Excuse it only beside a group that truly is near. | mended, and read again |
+| G | The two rows for a seat that is back with an early clock skip the checker, and demand only that one seat races. | Also `OneResult`, `SettledIsFinal` and `NobodyRemoved`. | mended, and read again |
 | H | The gate's `population` has no limit on any figure. | `--at-most`. | open |
 | I | No gate draws a race of over eight. | `search --seats 12`. | open |
+| J | Eleven of `smooth`'s limits on lag were raised with the new cushion, by 0.1 to 1.1 frames: `world` from 11.9 to 12.5, `jitter` from 14.1 to 14.4, `dropout` from 12.0 to 13.1. Ten of those rows have lower limits on stall for it. On `world` the lag went from 11.6 to 12.2, for a median stall of 0.06% where it was 0.21%. | The old limits, with a smaller cushion on far networks. The changelog does own to the half frame. | open |
+| K | Two races that had a result before the new rule for a new process are now expected to fail, as R22. One liar and one restart among five are enough. | No result is better than a wrong one, so the trade is sound. It is still a loss. | known issue |
+
+One more finding was wrong. A new process seemed to take its last life's halt for its own, but `receive.rs::take_message` drops any halt of its own seat. That now has a test.
 
 ## Checkers, judges and limits
 
@@ -28,10 +31,11 @@ The question for each change was whether it passes what used to fail, and if so 
 | The six X7 races that became L13 rows | yes | On two seeds each, five have the last certified standings in every record. In `restart-just-after-a-standstill` all have those of frame 480, from before the unfair votes. So the library changed, and not only the checker. |
 | `timeliness.rs`, `facts.rs`, the audit's `quorum_stays`: no larger quorum for the start | stricter | A start is owed by five of eight on any roster. |
 | `rulings.rs`: quorums of 9 to 12 | yes | 6, 6, 7 and 7. Each shares two seats with any quorum or set of words. |
-| `inputs.rs::keeps_the_fixed_delay` | **no** | E |
-| The model's `NoDelayImposed` | **no** | F |
+| `inputs.rs::keeps_the_fixed_delay` | looser, rightly | Since E it excuses only a loner beside a near group, up to its middle way, and a line that is known to be spiky. |
+| The model's `NoDelayImposed` | looser, rightly | Since F, only beside an honest juror that is near the rest. |
 | Stall and skips go by the display's rate | yes | At 60 Hz, which is all that `smooth` runs, the sums are the same. |
-| `cost` and `smooth` | yes | No limit has moved. |
+| `cost` | yes | No limit has moved. |
+| `smooth` | **no** for lag, and stricter for stall | J |
 | The audit | stricter | It decrypts by a second implementation, holds a result to every recorded pair, and checks late proofs. `amnesia` has no deadline to help it. It knows only eight seats. |
 | The rig: no `no-lives` cases, and W1 is not excused | stricter | Each had a twin with first lives, which stays. A second start now fails every case. |
 | The league's tools | yes | New cases, and the new formula for ratings, written a second time. |
@@ -61,7 +65,14 @@ The question for each change was whether it passes what used to fail, and if so 
 | The cushion's own tests, and a near seat's deadline of 5, which was 6 | another rule | They pin the new one as exactly. Gluttons are no longer expected to fail. |
 | A record's `silent_ms` may be up to 100 ms under the wait | yes | The wait itself is now held to the whole minute. |
 | A new process's tests in `halting.rs` give words, where holding was enough | stricter | |
-| `a_new_process_that_caught_up_by_old_reports_still_takes_over_the_wait` | **no** | C |
+| `a_new_process_that_caught_up_by_old_reports_still_takes_over_the_wait` | yes | Since C it is as it was. |
+| `put-out-once-at-174-ms` is no longer expected to fail | stricter | |
+
+## A new process
+
+With B and C mended, the argument in "A settled frame is final" is true of the code, as far as reading shows. Any quorum of the others has an honest giver of each settled frame, among 4 to 12.
+Its vote on a checkpoint counts as a word even before it is past, which does no harm: it votes only on what over half of the others have vouched for.
+The model has no cap on words, so only the node's tests hold the mend of B.
 
 ## The cipher
 
