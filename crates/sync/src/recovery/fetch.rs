@@ -108,8 +108,13 @@ impl Fetch {
         let idle = order.iter().find(|&&seat| {
             (waiting[seat], self.failures[seat]) == (0, 0) && asks.iter().all(|it| it.0 != seat)
         });
-        if let Some(&seat) = idle.filter(|_| self.levels[0].len() <= 4 * PIECE && !asks.is_empty())
-        {
+        let is_small = self.levels[0].len() <= 4 * PIECE;
+        // Pieces come in order, so those few can follow their hashes at once, and save a round trip.
+        for (_, pieces) in asks.iter_mut().filter(|it| is_small && it.1[0].level == 1) {
+            let count = self.levels[0].len().div_ceil(PIECE).min(most - 1);
+            pieces.extend((0..count as u32).map(|index| PieceId { level: 0, index }));
+        }
+        if let Some(&seat) = idle.filter(|_| is_small && !asks.is_empty()) {
             let pieces = asks.iter().flat_map(|(_, pieces)| pieces).copied().take(most).collect();
             asks.push((seat, pieces));
         }
