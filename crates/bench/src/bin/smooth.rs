@@ -78,7 +78,7 @@ const ROWS: &[Row] = &[
     steady(OneThread("world"), [0.3, 0.8], 12.1, &[]),
     steady(OneThread("edge"), [0.55, 1.6], 15.9, &[]),
     steady(Drawn(0), [0.14, 1.5], 8.7, &[]),
-    troubled(Drawn(2), [0.9, 6.5], 9.4, &[(BystanderStallPercent, MEDIAN, 0.36)]),
+    troubled(Drawn(2), [0.9, 6.5], 9.0, &[(BystanderStallPercent, MEDIAN, 0.36)]),
     troubled(
         File("wifi"),
         [1.0, 2.6],
@@ -106,7 +106,7 @@ const ROWS: &[Row] = &[
     ),
     troubled(
         File("findings/poor-wifi"),
-        [1.8, 4.5],
+        [2.3, 4.5],
         8.3,
         &[
             (BystanderStallPercent, MEDIAN, 0.35),
