@@ -21,3 +21,10 @@ line of 1 Mbit/s stopped signing, was suspended, and was removed at frame 600 in
 The fetch is of the wrong checkpoint itself, and never of a newer one. A newer snapshot would stand for the peer's next mark, and so clear one that stays divergent.
 
 **Left.** A state that can't be fetched in 3 s still costs a repeating glitch the race: today about 1 MiB, for which our own pacing is the limit.
+
+## A round trip for small snapshots
+
+`restarts-earn-the-bench` began to fail on 2 of 20 seeds with version 5's wider wire: one of four, 133 ms from the rest, was not back before its next restart. It looked like a shift of timing by the new cushion.
+But each late life loaded its snapshot after 1.06 s where it had taken 0.80, which is one round trip: the snapshot had grown past one piece, so its hashes had to come first.
+A snapshot of up to four pieces is now asked for together with its hashes. Those lives load after 0.64 to 0.99 s, and the longest time out on those seeds is 257 frames, for 357, and 254 on version 4.
+Two unit tests that took the first request to be for hashes alone now serve only those, and demand the same.

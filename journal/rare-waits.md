@@ -63,3 +63,21 @@ Poor Wi-Fi and cellular players pay for it: their mean lag is 10.6, for 8.9, and
 - To leave out the first peaks altogether let one spike be the median of the few that were left.
 - A longer cushion did nothing for the beggars' stall. It was the time that it took to get there.
 - A cushion of 250 ms kept suspended seats out, since `keeps_up` allows 14 frames.
+
+## On the whole population
+
+800 races of `skidline population --seed 1`, which none of this was tuned on. Version 4's rules, and then all of version 5 with this cushion.
+
+| players | mean lag | lag at p99 | mean stall, % | stall at p99 | frozen for over 250 ms, % | put out, % | inputs lost by each |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| everyone | 7.98 → 7.89 | 13.99 → 14.96 | 0.65 → 0.48 | 5.79 → 4.65 | 11.18 → 10.55 | 2.83 → 2.63 | 8.48 → 8.70 |
+| wired | 7.81 → 7.08 | 11.97 → 12.95 | 0.32 → 0.24 | 1.79 → 1.27 | 4.54 → 4.20 | 0.00 → 0.00 | 0.00 → 0.00 |
+| wifi | 7.86 → 7.56 | 12.97 → 12.99 | 0.56 → 0.43 | 5.13 → 4.59 | 7.50 → 7.22 | 2.69 → 2.41 | 6.52 → 6.82 |
+| poor-wifi | 8.82 → 10.43 | 17.95 → 17.97 | 1.41 → 0.96 | 7.07 → 5.89 | 31.36 → 28.85 | 7.53 → 6.99 | 20.87 → 19.82 |
+| cellular | 8.11 → 9.63 | 16.00 → 16.97 | 0.95 → 0.73 | 3.17 → 2.45 | 28.93 → 27.82 | 1.65 → 1.65 | 18.00 → 16.96 |
+| thin | 7.87 → 7.32 | 12.99 → 13.99 | 0.64 → 0.52 | 7.92 → 6.71 | 9.81 → 9.43 | 2.26 → 3.02 | 8.25 → 9.36 |
+| 30-hz | 8.88 → 9.51 | 15.99 → 17.97 | 0.46 → 0.37 | 2.64 → 2.57 | 12.20 → 11.60 | 3.40 → 3.00 | 9.29 → 9.17 |
+
+So the tail of lag is not all taken back: a frame at p99 for wired players, and two for 30 Hz displays. Poor lines pay 1.5 frames for a quarter to a third less stall.
+Ten of the smoothness gate's limits on lag rose, by up to 1.1 frames on far or poor networks, each beside a lower limit on stall. Its limit on `poor-wifi`'s median stall was first set to 1.8% from 14 races.
+A hundred gave 1.82, so it is 2.3, where version 4 had 4.3.

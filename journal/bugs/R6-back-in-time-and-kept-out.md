@@ -19,7 +19,7 @@ Its kart had no driver for 10 s, or for the rest of the race.
 ## Fix
 As in the table. Two races are close to the limit. With earlier forms of the other fixes, `long-backlog-on-a-narrow-line` and `restart-behind-a-full-downlink` each took just over 5 s on 1 seed of 20.
 They now do on 0 of 400 and 0 of 120. Neither the cause nor the cure was traced.
-With version 5's wire the first does on 2 seeds of 64, and on 3 since [W40](W40-a-restart-undoes-a-settled-frame.md), one of which is its first. In that one the backlog comes at about 170 frames a second, so it takes 4.5 s to catch up, and 0.6 s more to be vouched for.
+With version 5's wire the first does on 2 seeds of 64, and on 3 since [W40](W40-a-restart-undoes-a-settled-frame.md), one of which is its first. In that one the backlog comes at about 170 frames a second, so it takes 4.5 s to catch up, and 0.6 s more to be vouched for. Since the new cushion it has passed on 40 seeds of 40.
 
 ## Tests
 The R6 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after.
