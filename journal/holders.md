@@ -94,6 +94,8 @@ It excuses only what the argument does: too many faults, and a frame that only r
 | 6 | `no_complaint_of_acks`† (55) |
 | 7 | `deciding_is_enough` (69), `heir_skips_streams`† (123,749), `any_presence_will_do` (4,416) |
 
+`keeps_past_drops` is rarer than its figure says. When a liar drew its marks for twelve seats and not eight, the same design ran 300,000 times without showing it. So the model reaches that corner very seldom, and it deserves a run of its own by hand.
+
 ### What it changed
 
 - **A third deadlock.** A new process that had seen a seat suspended by drops skipped its stream, so it could never match the print of a peer that had halted before those. That is the second sentence of rule 7. The first cure, to ask for just the acknowledged cells, made a fourth: its halt then held a cell beyond a gap, which nobody else could take.

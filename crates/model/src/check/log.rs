@@ -25,7 +25,7 @@ pub struct Entry {
 /// The ruling that starts a race with everyone in it.
 pub fn start() -> Ruling {
     Ruling::Start {
-        lives: PerSeat::usual(|_| Some(Life::default())),
+        lives: PerSeat::from_fn(|_| Some(Life::default())),
         setup: Hash::default(),
         teams: Vec::new(),
     }

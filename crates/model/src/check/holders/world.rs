@@ -214,7 +214,7 @@ impl World {
         let mark = Mark { unheard: doomed, expired: doomed, ready, ..blank };
         let (rng, stream) = (&mut self.rng, &mut self.public.streams[liar][0]);
         // It keeps to one mind for as long as it signs at one go.
-        let any = some(rng, Seats::ALL, 30);
+        let any = some(rng, Seats::USUAL | Seats::first(self.public.design.seats), 30);
         let lacked = pick(rng, &[Seats::NONE, Seats::NONE, Seats::ALL, any]);
         let cell = Cell { value: 0, mark: Mark { lacked, ..mark } };
         let other = match self.public.design.forks && chance(rng, 30) {
