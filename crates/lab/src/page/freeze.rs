@@ -92,7 +92,7 @@ impl Freeze<'_> {
         };
         let restarted = self.lines.iter().any(|(_, entry)| matches!(entry, Entry::Start { .. }));
         let down = restarted || story.faults.iter().any(|spell| stopped(&spell));
-        let awaited = if down { Seats::NONE } else { self.awaited() };
+        let awaited = if down { Seats::NONE } else { self.held_up_by(story) };
         let faults = self.faults(story, awaited);
         let mut sentences = vec![match (down, awaited.is_empty()) {
             (true, _) => "its own process was not running".into(),
@@ -136,6 +136,15 @@ impl Freeze<'_> {
         });
         let most = spent.0.into_iter().fold(0.0, f64::max);
         Seats::ALL.filter(|seat| spent[seat] > 0.0 && spent[seat] >= most / 2.0)
+    }
+
+    /// Those, or else the others whose inputs were dropped just then: it waited for the word that all had dropped them.
+    fn held_up_by(&self, story: &Story) -> Seats {
+        let (awaited, waits) = (self.awaited(), self.waits());
+        let dropped =
+            story.drops.iter().filter(|it| waits.iter().any(|wait| it.1.contains(&wait.0)));
+        let dropped = Seats::from_iter(dropped.map(|it| it.0)).without(self.seat);
+        if awaited.is_empty() { dropped } else { awaited }
     }
 
     /// Whose connection it was. A seat that waits for most of the others has only its own to blame.
