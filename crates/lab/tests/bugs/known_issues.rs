@@ -142,7 +142,6 @@ known! {
         "heard-only-by-a-dead-seat" => Checked,
         "removal-behind-a-slow-log" => Checked;
     the_checker_allows_the_longer_delay_that_the_protocol_does, "known issue C4":
-        "one-thread-at-133-ms" => Checked,
         "both-rivals-silent-at-once" => Checked;
     the_checker_demands_no_removal_of_a_winner_who_quit, "known issue C4":
         "winner-quits-and-the-result-is-slow" => Checked;

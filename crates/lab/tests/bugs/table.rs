@@ -325,6 +325,7 @@ pub const ROWS: &[Row] = &[
     row("D9", "slow-flood", &[]).slow(1),
     // False alarms of the checker, and races beyond the bound on undone frames.
     row("C4", "divergent-for-three-checkpoints", &[]),
+    row("C4", "one-thread-at-133-ms", &[]),
     row("C4", "three-glitches-split-six", &[]),
     row("C4", "leaver-in-a-cut-lobby", &[]),
     row("C4", "deaf-quorum-of-three", &[]),
