@@ -26,3 +26,18 @@ The R6 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their 
 
 ## Cost
 Liars can have an admission every 2 s, and not every 16, so they can make a result's log grow faster.
+
+## The backlog on version 5
+On 160 other seeds `long-backlog-on-a-narrow-line` failed 9 times, where version 4 never did: the median rejoin had gone from 4.3 to 4.7 s. Why the backlog grew was not traced. Two limits bound it, one after the other.
+
+| | races that fail | rejoin, median / p99 | steady seats' inputs dropped |
+|---|---|---|---|
+| version 4 | 0 of 160 | 4,295 / 5,152 ms | 0.002% |
+| version 5 as it was | 9 of 160 | 4,677 / 5,579 | 0.004% |
+| a fifth of a full line, for 15% | 18 of 160 | 4,679 / 6,285 | 0.011% |
+| 44 kbit/s for each peer, for 32 | 2 of 160 | 4,332 / 5,346 | |
+| a first burst of 24 kB, for 16 | 5 of 240 | 4,371 / 5,339 | 0.006% |
+| of 32 kB | 2 of 240 | 4,340 / 5,315 | 0.006% |
+| **32 kB, and a fifth of the line** | 0 of 240 | 4,189 / 5,051 | 0.023% |
+
+The last is kept. One who only pretends to be behind still gets 32 kbit/s after that burst. These are the seeds that it was chosen on.

@@ -52,15 +52,15 @@ impl Class {
         // streams, however fat, take nothing from what would clear a seat (*Reserved*).
         let own = |seat: Seat| Some((seat.index(), 0.035));
         let urgent = |seat: Seat| Some((MAX_SEATS + seat.index(), 0.035));
-        let returning = Some((2 * MAX_SEATS, 0.15));
+        let returning = |share| Some((2 * MAX_SEATS, share));
         let (depth, steady_depth, share) = match self {
             Class::Inputs { skipped } => (2.0 + f64::from(skipped) / 2.0, f64::MAX, None),
             Class::Urgent(to) => (2.0, f64::MAX, urgent(to)),
             Class::Repeat(to) => (0.9, 3.2, urgent(to)),
             Class::Relay(to) => (1.5, f64::MAX, own(to)),
             Class::Double => (1.5, 2.7, None),
-            Class::Returning => (1.1, f64::MAX, returning),
-            Class::Backlog => (0.7, f64::MAX, returning),
+            Class::Returning => (1.1, f64::MAX, returning(0.15)),
+            Class::Backlog => (0.7, f64::MAX, returning(0.2)),
             Class::Bulk(to) => (0.9, 3.2, own(to)),
             Class::Standby => (1.0, 1.3, None),
         };

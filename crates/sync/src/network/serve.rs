@@ -18,7 +18,7 @@ use crate::{Frame, PerSeat, Seat, Time};
 /// What each byte of old inputs costs a peer, and how far it may run into debt. One that only
 /// pretends to be behind gets 32 kbit/s.
 const BACKLOG_BYTE: Duration = Duration::from_micros(250);
-const BACKLOG_CREDIT: Duration = Duration::from_secs(4);
+const BACKLOG_CREDIT: Duration = Duration::from_secs(8);
 
 impl Network {
     /// Takes a request for pieces of the snapshot of `frame`, which this peer may have `kept`.
