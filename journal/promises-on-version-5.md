@@ -85,3 +85,8 @@ and the rig's `storm`, `second`, `during-rejoin`, `gone` and `near-line`. Among 
 
 Liars, the league, spectators, browsers, iroh and the C API. Of what version 5 adds: encryption (P81), a restarted process's word (P79), late proofs (P82), teams and fair standings (P83),
 and the record of a seat that is removed after the line (P78), which no race here set up.
+
+## Again, after the last fixes
+
+The 82 races of the script above were run once more on `2bcf3d41`, with seed 77413, by someone who had written none of it, on a loaded machine. 33 had over eight seats. Each had one result, and no promise broke.
+They had no liars, and the rig's own cases were not run again, but for the gate's short mix.

@@ -29,3 +29,5 @@ None.
 `restart-behind-a-busy-relay` had no result in 2 of 100 races on version 4, and in 3 of 100 on version 5, where one of them fell among the table's twenty seeds. The relay's share of its line never got a round's votes out before the next replaced them.
 A prevote, precommit or give-up that has waited D since it was posted or last sent now goes however full the line is. That is at most one message for each slot and link in 750 ms, and only to a peer that has not said that it has it.
 With that 200 races of 200 have a result, on two seeds. It is still slow: the wait for it is 12.5 s at the median, and was 43 s once.
+**It is not cured.** A second reader's fresh seed, 77413, had no result in 2 of 60. That is 2 of 260 in all, against 3 of 100, which is too few to be sure of a gain.
+The rule has no unit test, and by reading lets a liar's three votes past a full line every 750 ms on each link, at the cost of the receiver's reserved share.

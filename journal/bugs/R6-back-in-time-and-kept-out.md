@@ -40,4 +40,4 @@ On 160 other seeds `long-backlog-on-a-narrow-line` failed 9 times, where version
 | of 32 kB | 2 of 240 | 4,340 / 5,315 | 0.006% |
 | **32 kB, and a fifth of the line** | 0 of 240 | 4,189 / 5,051 | 0.023% |
 
-The last is kept. One who only pretends to be behind still gets 32 kbit/s after that burst. These are the seeds that it was chosen on.
+The last is kept. One who only pretends to be behind still gets 32 kbit/s after that burst. These are the seeds that it was chosen on. On a fresh one 60 of 60 held, with 0.057% dropped.
