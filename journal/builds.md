@@ -13,3 +13,6 @@ The CPU time is the same, about 890 s, so two cores gain nothing. What is left w
 About thirty methods that were private to the crate are now public, and hidden from the documentation where a game would see them. What spectators read of a node is `Node::insight`, with no feature.
 
 The test that capped the core at 172 constants is gone. It led to one constant standing for several unrelated waits, and to bare literals.
+
+**The quick gate misses its eight minutes.** `cargo test --workspace` alone takes 492 s on 32 cores, since cargo runs one test program at a time and many of them wait on a real clock. The builds come before that.
+Running those programs side by side is the next thing to try.

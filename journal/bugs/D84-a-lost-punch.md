@@ -20,3 +20,6 @@ and between symmetric routers it would do so for nothing. That was not tried.
 
 ## Cost
 None.
+## On a clean line too
+`lossy_direct` punches before any loss, and still failed once in the gate on version 5: one link of bob's stayed on the relay, and the race had its result. Twelve at a time, that start failed in 2 of 36 runs, and in 1 of 36 with iroh's acknowledgements as version 4 had them.
+So the gate can fail by chance about one time in twenty-five. The test is unchanged, and the cause is not traced.
