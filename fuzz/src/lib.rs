@@ -9,7 +9,6 @@ pub mod forger;
 mod game;
 pub mod hostile;
 pub mod lobby;
-pub mod party;
 pub mod results;
 pub mod stranger;
 mod table;

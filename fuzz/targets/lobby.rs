@@ -2,6 +2,4 @@
 
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|script: &[u8]| {
-    skidline_fuzz::lobby::play(script);
-});
+libfuzzer_sys::fuzz_target!(|script: &[u8]| skidline_fuzz::lobby::play(script));

@@ -25,10 +25,6 @@ The first passes with a cut of 5 s. The second takes Linux's timeout away, and p
 - With a relay 100 to 150 ms away each way, a cut of 9 to 9.5 s removed the player in 6 races of 6. The probe, the dial, TLS, the relay's login and QUIC go in turn, and what is left of the window is too short. No fix was tried: to reuse the probe would save one round trip of about six.
 - On other systems than Linux, a forgotten connection is still kept, by the code. To hang up on silence alone would also cut a sound connection, again and again, while the others are away.
 
-No change to the proxy's dialling can pass the first test. It allows 0.7 s at a round trip of 0.3 s, and a new connection needs one each for TCP, the upgrade and the login before any datagram: 0.9 s even with no TLS.
-The old connection would have to resend sooner, and the relay's end of it too. The second needs `TCP_MAXRT` on Windows and `TCP_RXT_CONNDROPTIME` on macOS, and no test here runs on either system's TCP.
-A race over [ICE](../ice.md) reaches its relays by UDP, and has no connection to make anew.
-
 ## Tests
 `outage` and `forgotten` in `.ci/nat`, and `a_lookup_that_is_never_answered_delays_no_dial` and `strangers_push_out_only_each_other` in `tunnel.rs`.
 The tester's cases were run again: with no AAAA the host opens in 0.6 s, a flooded player holds 80 files and comes back, and a forgotten one is back within 7 s.

@@ -1,6 +1,6 @@
 # D72. `league bots --out` refused to run twice in one folder
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for a trial whose league is down. **Found by:** a tester.
 
 ## How it showed
 The README's `skidline league bots --out demo` exited 2 the second time.
@@ -13,6 +13,7 @@ An earlier league of bots moves to `earlier-N/`, as an earlier run of `race` doe
 It still refuses a league that is not one of bots, and one that is being served.
 
 ## What is left
+A running `--trouble outage` trial is moved aside too while its league is down, and may then not end. That takes two real trials at just that moment, and has no test.
 A run that was killed before any bot had a log is taken for another league, and refused.
 
 ## Tests

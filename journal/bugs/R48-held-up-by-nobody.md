@@ -1,6 +1,6 @@
 # R48. A race can be held up with no seat named
 
-**State:** fixed. **Found by:** a tester.
+**State:** open. **Found by:** a tester.
 
 ## How it showed
 In 65 of 201 real races that were held up, mostly by many restarts, a game was told only that "the players agreed on nothing for too long". P30 promises the seats.
@@ -9,18 +9,11 @@ In 65 of 201 real races that were held up, mostly by many restarts, a game was t
 Seats are named only if a quorum is out of touch (`policy/obstacles.rs::absence`). Here one is in touch, but can't rule, as in [R22](R22-new-process-may-not-halt.md) and [X7](X-no-fix.md).
 A restarted process that can't be let in says that no quorum is left, and names no seat either: 39 of 91 held-up races in a later check.
 
-## What was done
-Frames that stand still for 1.5 s now give `Obstacle::Stuck`, and `Node::holdup` names the unheard to a process that is not let in ([lost-quorum](../lost-quorum.md)).
-A finish that lacks signatures for 1.75 s names those who have not signed. A liar may be keeping something from them, so that blames nobody.
+## What was tried
+Nothing. To name those who have not voted would blame honest seats for what a liar keeps from them.
 
 ## Tests
-R48 in `crates/lab/tests/bugs/table.rs`.
+R48 in `crates/lab/tests/bugs/known_issues.rs`, which is expected to fail.
 
 ## Cost
 None.
-
-## Two more cases
-Two games of five hung in turn. All were heard and no cell was lacking, so the rest were told nothing for 9 s. While the roll stands still, the seats that are out are now named (`two-of-five-games-hang`).
-
-If too many restarted before the start, their games were told for 13 s that nothing held the race up. In the lobby any process of a seat counted toward the quorum in touch, though only the roster's first life may vote there.
-Now only that one counts (`network.rs::heard`, and `processes_that_may_not_start_the_race_make_no_quorum_in_the_lobby`).

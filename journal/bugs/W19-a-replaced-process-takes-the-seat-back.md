@@ -1,6 +1,6 @@
 # W19. A process that had been replaced took the seat back
 
-**State:** fixed, but for a second launch on another machine, or beside a frozen game, while the seat is out or in a blip. That is in the threat model. **Found by:** a tester, and a review.
+**State:** fixed, but for a second launch on another machine, or beside a frozen game, while the seat is out or in a blip. **Found by:** a tester, and a review.
 
 ## How it showed
 A player was paused, launched again, and raced on. The old process woke. At the new one's first blip the log admitted the old one again, and closing that ranked the player last.
@@ -49,17 +49,5 @@ The same tester had the first process stop up to 0.35 s before the close, and th
 Going by a `Presence`'s `due` would not do: a liar that is a new process's only link can tell it any frame. To demand only that a voter hears the life lets a liar show one to each leader alone, and so block every ruling. So later leaders put such an admission last.
 When the first leader did too, `restarts-between-two-standstills` left two seats out on 2 seeds of 40.
 
-## Why no voter can refuse
-Take two runs in which a seat's stream stops, and a new life with its key asks for the next term.
-
-| | the first process | the second | what is owed |
-|---|---|---|---|
-| A | has crashed | stays | an admission within 1.5 s, or [restarts in turn](../restarts-in-turn.md) cost the result |
-| B | is in a blip | is closed or dies just before the ruling | none |
-
-Every voter gets the same datagrams at the same times in both, until it has precommitted. So a rule that admits in A admits in B. A longer wait only moves the moment, and a lock can't span machines that share nothing.
-Once the ruling is made the first process must not sign, since *one life votes*. The two tests that are expected to fail are run B, and it takes the player's own key.
-
-That leaves what the first process does next. It could stay, and ask again if its successor is silent. But it can't tell B from a run in which the player has moved to the second machine, whose line is down for some seconds.
-There it would take the seat from the player, which is how this bug began. To undo that in turn, a racing process would have to yield to a request that only its rivals can show it. That was not built or disproved.
-It ends instead, and says why at once, which leaves its player the window in which to launch again.
+What is left can't be refused. A launch that asks while its seat is out, or in a blip, looks just like an honest restart, and may die at any moment before the ruling. Only the first process could mend that, by asking again when its successor stays silent,
+and it can't tell a dead successor from one in a blip, which is how this bug began.

@@ -4,12 +4,10 @@ use std::ops::Index;
 use std::sync::Arc;
 
 use bevy_ecs::prelude::*;
-use skidline_sync::{Details, Event, Fields, Frame, Game, Input, Seat, Seats};
+use skidline_sync::{Details, Event, Frame, Game, Input, Seat, Seats};
 
-use crate::effects::Tellers;
 use crate::simulation::{Scoreboard, SharedSimulation};
 use crate::snapshot::Snapshot;
-use crate::tenant::Tenant;
 
 /// An [`Input`] that a resource can hold. Its default should mean "hands off".
 pub trait RollbackInput: Input + Default + Send + Sync + 'static {}
@@ -37,14 +35,12 @@ pub struct SessionEvent<I: RollbackInput>(pub Event<I>);
 /// The game that an app describes. Give it to a session, to `check_determinism`, or to a replay.
 pub struct RollbackGame<I: RollbackInput> {
     simulation: SharedSimulation,
-    tenant: Arc<Tenant>,
     seats: Seats,
     rules: String,
     build: String,
     /// The last frame whose messages were taken. After a load, frames may be settled again.
     announced: Frame,
     news: Vec<News<I>>,
-    pub(crate) tellers: Tellers,
 }
 
 /// What the app has yet to be told.
@@ -64,29 +60,16 @@ impl<I: RollbackInput> News<I> {
 
 impl<I: RollbackInput> RollbackGame<I> {
     /// The game of the app that owns `world`, for so many seats. Add every rollback system first.
-    ///
-    /// It takes turns in one world with any [`Leavers`](crate::Leavers), and each turn runs the startup schedule again.
     pub fn new(world: &mut World, seats: usize) -> Self {
         let simulation = world.get_resource_or_init::<SharedSimulation>().clone();
         simulation.lock().adopt_schedules(world);
         let (seats, (rules, build)) = (Seats::first(seats), Default::default());
-        RollbackGame {
-            simulation,
-            tenant: Arc::default(),
-            seats,
-            rules,
-            build,
-            announced: Frame::START,
-            news: Vec::new(),
-            tellers: Tellers::default(),
-        }
-        .with_constant(Players(seats))
+        RollbackGame { simulation, seats, rules, build, announced: Frame::START, news: Vec::new() }
     }
 
     /// Gives the rollback schedules a resource that never changes, such as the choice of a level.
     pub fn with_constant(self, resource: impl Resource) -> Self {
-        self.simulation.lock().vacate();
-        self.tenant.add(resource);
+        self.simulation.lock().world.insert_resource(resource);
         self
     }
 
@@ -122,20 +105,16 @@ impl<I: RollbackInput> Game for RollbackGame<I> {
     }
 
     fn start(&mut self) -> Arc<Snapshot> {
-        self.simulation.lock().start(&self.tenant)
+        let mut simulation = self.simulation.lock();
+        simulation.world.insert_resource(Players(self.seats));
+        simulation.start()
     }
 
     fn step(&mut self, state: &mut Arc<Snapshot>, frame: Frame, inputs: &[Option<I>]) {
         assert_eq!(inputs.len(), self.seats.len(), "the roster and the game differ in seats");
         let mut simulation = self.simulation.lock();
-        simulation.resume(&self.tenant);
         simulation.world.insert_resource(PlayerInputs(inputs.to_vec()));
         *state = simulation.step(state, frame);
-        self.tellers.remember(frame, &state.effects);
-    }
-
-    fn effects(&self, state: &Arc<Snapshot>, effects: &mut Vec<u64>) {
-        effects.extend(state.effects.iter().map(|(id, _)| id));
     }
 
     fn save(&self, state: &Arc<Snapshot>, out: &mut Vec<u8>) {
@@ -144,10 +123,6 @@ impl<I: RollbackInput> Game for RollbackGame<I> {
 
     fn load(&self, bytes: &[u8]) -> Option<Arc<Snapshot>> {
         self.simulation.lock().load(bytes).map(Arc::new)
-    }
-
-    fn describe(&self, state: &Arc<Snapshot>, fields: &mut Fields) {
-        state.describe(fields);
     }
 
     fn ranking(&self, state: &Arc<Snapshot>) -> Option<Vec<Seat>> {
@@ -167,7 +142,6 @@ impl<I: RollbackInput> Game for RollbackGame<I> {
     }
 
     fn settled(&mut self, frame: Frame, _: &[Option<I>], state: &Arc<Snapshot>) {
-        self.tellers.handle_settled(frame);
         if frame > self.announced && !state.announcements.is_empty() {
             self.announced = frame;
             self.news.push(News::Settled(state.clone()));

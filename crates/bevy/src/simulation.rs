@@ -2,8 +2,7 @@
 //! the keyboard or the clock by mistake, and a rollback never takes a sprite with it.
 
 use std::any::TypeId;
-use std::collections::{BTreeMap, BTreeSet};
-use std::hash::Hash;
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
@@ -16,10 +15,8 @@ use bevy_time::Time;
 use serde::{Deserialize, Serialize};
 use skidline_sync::{Details, FRAMES_PER_SECOND, Frame, MAX_SEATS, Seat};
 
-use crate::effects::{Teller, written};
 use crate::observers::{AppObservers, Lasting};
 use crate::snapshot::{Announcement, Kind, RollbackId, Saved, Snapshot};
-use crate::tenant::Tenant;
 
 /// Makes the state before frame 0, in an empty world. A process that rejoins runs it too.
 ///
@@ -75,18 +72,13 @@ impl SharedSimulation {
     }
 }
 
-type Written = fn(&World) -> Vec<(u64, Teller)>;
-
 pub struct Simulation {
     pub world: World,
     registered: BTreeSet<TypeId>,
     kinds: Vec<Kind>,
     messages: Vec<fn(&mut World) -> Option<Announcement>>,
-    effects: BTreeMap<TypeId, Written>,
     /// The state that the world is in. Most frames follow on from it, and need no restoring.
     holds: Weak<Snapshot>,
-    /// The game whose constants and level are in the world.
-    tenant: Weak<Tenant>,
     newest_first: bool,
     app_observers: AppObservers,
 }
@@ -102,9 +94,7 @@ impl Default for Simulation {
             registered: BTreeSet::from([TypeId::of::<Scoreboard>()]),
             kinds: vec![Kind::resource::<Scoreboard>()],
             messages: Vec::new(),
-            effects: BTreeMap::new(),
             holds: Weak::new(),
-            tenant: Weak::new(),
             newest_first: false,
             app_observers: AppObservers::default(),
         }
@@ -135,10 +125,6 @@ impl Simulation {
         });
     }
 
-    pub fn register_effect<M: Message + Clone + Hash>(&mut self) {
-        self.effects.insert(TypeId::of::<M>(), written::<M>);
-    }
-
     /// Moves the rollback schedules here from the app's world, unless an earlier race has.
     pub fn adopt_schedules(&mut self, app: &mut World) {
         self.app_observers = AppObservers::of(app);
@@ -157,21 +143,7 @@ impl Simulation {
         }
     }
 
-    pub fn vacate(&mut self) {
-        std::mem::take(&mut self.tenant).upgrade().inspect(|it| it.move_out(&mut self.world));
-    }
-
-    /// If another game has had the world, this makes the tenant's level anew.
-    pub fn resume(&mut self, tenant: &Arc<Tenant>) {
-        if !std::ptr::eq(self.tenant.as_ptr(), &**tenant) {
-            self.start(tenant);
-        }
-    }
-
-    pub fn start(&mut self, tenant: &Arc<Tenant>) -> Arc<Snapshot> {
-        self.vacate();
-        tenant.move_in(&mut self.world);
-        self.tenant = Arc::downgrade(tenant);
+    pub fn start(&mut self) -> Arc<Snapshot> {
         let mut all =
             self.world.query_filtered::<Entity, (Without<IsResource>, Without<Lasting>)>();
         for entity in Vec::from_iter(all.iter(&self.world)) {
@@ -211,7 +183,6 @@ impl Simulation {
         self.app_observers.check(world);
         world.clear_trackers();
         let mut state = Snapshot::capture(world, &self.kinds);
-        state.effects.extend(self.effects.values().flat_map(|written| written(world)));
         state.announcements.extend(self.messages.iter().filter_map(|drain| drain(world)));
         let state = Arc::new(state);
         self.holds = Arc::downgrade(&state);

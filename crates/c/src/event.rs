@@ -60,9 +60,7 @@ impl Event {
             Blocked(Some(Obstacle::Settings { seats, .. })) => {
                 (EventKind::OtherSettings, seats, NO_FRAME)
             }
-            Blocked(Some(Obstacle::Absent(seats) | Obstacle::Stuck(seats))) => {
-                (EventKind::Absent, seats, NO_FRAME)
-            }
+            Blocked(Some(Obstacle::Absent(seats))) => (EventKind::Absent, seats, NO_FRAME),
             Blocked(Some(Obstacle::Diverged { frame, seats })) => {
                 (EventKind::OutOfSync, seats, frame.0)
             }

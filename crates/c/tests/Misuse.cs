@@ -18,8 +18,6 @@ sealed class Counter : Game
     public override void Rank(ReadOnlySpan<byte> state, Span<byte> seats) => (Ranking ?? new byte[] { 0, 1 }).CopyTo(seats);
     public override bool IsOver(ReadOnlySpan<byte> state) => Ranking != null;
     public byte[] Ranking;
-    public bool IsFree;
-    public override bool RunsOnAnyThread => IsFree;
 
     public bool SawRemoval;
     public override void Notice(RaceEvent news) => SawRemoval |= news.Kind == EventKind.Removed;
@@ -76,58 +74,20 @@ static class Misuse
     }
 
     // The other duellist can record a removal only with the leaver's vote.
-    static void DisposingLeavesPolitely(bool runsOnAnyThread)
+    static void DisposingLeavesPolitely()
     {
         ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
         Func<string, Pipe, Options> seat = (name, pipe) =>
             new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name, Transport = pipe };
-        Counter leaving = new Counter { IsFree = runsOnAnyThread }, staying = new Counter();
+        Counter leaving = new Counter(), staying = new Counter();
         var leaver = new Peer(leaving, seat("zürich", new Pipe { In = back, Out = there }));
         var stayer = new Peer(staying, seat("other", new Pipe { In = there, Out = back }));
         for (; leaver.Refresh(0).Frame < 9; Thread.Sleep(8)) stayer.Refresh(0);
-        // The stayer is on this thread, so a Dispose that waited for it would get no vote.
-        if (runsOnAnyThread) leaver.Dispose();
         var thread = leaver.DisposeInBackground();
         while (!staying.SawRemoval && !stayer.Refresh(0).Done) Thread.Sleep(8);
-        if (runsOnAnyThread) Leavers.Wait();
         leaver.Dispose();
-        Expect(staying.SawRemoval && !leaving.SawRemoval && !thread.IsAlive && Leavers.AreDone);
+        Expect(staying.SawRemoval && !leaving.SawRemoval && !thread.IsAlive);
         stayer.Abandon();
-    }
-
-    static void AClosedPartyRacesOverItsOwnTransportEvenOnceItIsDisposedOf(string[] keys)
-    {
-        ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
-        var invitation = Party.ClosedInvitation("misuse", keys);
-        var options = new PartyOptions { KeyPath = "zürich.key", Name = "Zoë", Transport = new Pipe { In = back, Out = there } };
-        Expect(Throws<SkidlineException>(() => Party.Host(options)).Code == Code.BadArgument);
-        Expect(Throws<SkidlineException>(() => Party.Join(options, invitation + "a")).Code == Code.BadArgument);
-        Expect(Throws<SkidlineException>(() => Party.ClosedInvitation("misuse", new[] { "key" })).Code == Code.BadArgument);
-        var host = Party.Join(options, invitation);
-        var guest = Party.Join(new PartyOptions { KeyPath = "other.key", Transport = new Pipe { In = there, Out = back } }, invitation);
-        Expect(Throws<SkidlineException>(() => host.Choose(new byte[Race.MaxChoice + 1])).Code == Code.BadArgument);
-        Expect(Throws<SkidlineException>(() => host.Race(new Counter(), "early")).Code == Code.NotNow);
-        var parties = new[] { host, guest };
-        foreach (var party in parties) party.SetReady(true);
-        while (host.Members().Length < 2 || guest.Members().Length < 2 || !host.Overview().CanStartWithAll) Thread.Sleep(8);
-        Expect(guest.Members()[0].Person.Name == "Zoë" && guest.Members()[0].IsHost && guest.Members()[1].Person.Key == keys[1]);
-        Expect(Throws<SkidlineException>(guest.Start).Code == Code.NotNow);
-        Expect(guest.WayBack() == invitation);
-        Expect(Throws<SkidlineException>(() => host.StartWithout("key")).Code == Code.BadArgument);
-        Expect(Throws<SkidlineException>(() => guest.StartWithout(keys[0])).Code == Code.NotNow);
-        host.Start();
-        var peers = new Peer[2];
-        for (var at = 0; peers[0] == null || peers[1] == null; at = 1 - at)
-        {
-            if (!parties[at].Poll(out var news)) Thread.Sleep(2);
-            if (news.Kind == NewsKind.Load) parties[at].Loaded();
-            if (news.Kind == NewsKind.Go) peers[at] = parties[at].Race(new Counter(), "party-" + at);
-        }
-        foreach (var party in parties) party.Dispose();
-        Expect(Throws<SkidlineException>(host.Start).Code == Code.BadHandle);
-        GC.Collect();
-        for (; peers[0].Refresh(0).Frame < 30; Thread.Sleep(8)) Expect(!peers[1].Refresh(0).Done);
-        foreach (var peer in peers) peer.Abandon();
     }
 
     static string Mistake(params byte[] ranking) => Throws<SkidlineException>(
@@ -169,13 +129,6 @@ static class Misuse
         disposed.Dispose();
         Expect(Throws<SkidlineException>(() => disposed.Refresh(0)).Code == Code.BadHandle);
         WriteRoster(keys); // the first lives of the last one are spent
-        DisposingLeavesPolitely(false);
-        WriteRoster(keys);
-        DisposingLeavesPolitely(true);
-        AClosedPartyRacesOverItsOwnTransportEvenOnceItIsDisposedOf(keys.Split(new[] { '"', ',', ' ' }, StringSplitOptions.RemoveEmptyEntries));
-
-        var conviction = Race.VerifyProof("proof.json", "field.json");
-        Expect(conviction.HasCheated(2) && !conviction.HasCheated(1));
-        Expect(Throws<SkidlineException>(() => Race.VerifyProof("proof.json", "roster.json")).Code == Code.Invalid);
+        DisposingLeavesPolitely();
     }
 }

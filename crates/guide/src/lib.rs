@@ -1,9 +1,5 @@
-//! The pages in `docs/webrtc.md` and `docs/party.md`. Edit them there.
+//! The page in `docs/webrtc.md`. Edit it there.
 
 #![cfg(target_arch = "wasm32")]
 
 include!(concat!(env!("OUT_DIR"), "/page.rs"));
-
-pub mod party {
-    include!(concat!(env!("OUT_DIR"), "/party_page.rs"));
-}

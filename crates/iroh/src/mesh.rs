@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::node::RACE_ALPN;
 use crate::tunnel::Mending;
-use crate::{Links, Node, punch};
+use crate::{Links, Node};
 
 /// The pause between dials. The higher seat of a pair begins with one, so usually only one dials.
 const REDIAL: Duration = Duration::from_millis(200);
@@ -40,8 +40,6 @@ impl Mesh {
         let me = me.ok_or_else(|| io::Error::other("the node's key is not in the roster"))?;
         let (links, mut tasks) = (Arc::<Links>::default(), JoinSet::new());
         tasks.spawn_on(answer(links.clone(), roster.clone(), node.racers.clone()), node.runtime());
-        let punches = punch::again(links.clone(), node.endpoint.clone(), node.relays());
-        tasks.spawn_on(punches, node.runtime());
         for address in addresses {
             if let Some(seat) = seat_of(roster, address.id).filter(|&seat| seat != me) {
                 let address = node.safe_to_dial(address.clone());

@@ -15,7 +15,6 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::{sleep, timeout};
 
-use crate::path_guard::PathGuard;
 use crate::quic;
 use crate::tunnel::{self, Mending};
 use crate::worker::Worker;
@@ -108,7 +107,6 @@ impl Node {
             .secret_key(iroh::SecretKey::from_bytes(&key.expose_seed()))
             .alpns(vec![RACE_ALPN.into(), LOBBY_ALPN.into()])
             .transport_config(quic::config())
-            .hooks(PathGuard)
             .relay_mode(relay.mode());
         let mending = Arc::<Mending>::default();
         if !matches!(relay, Relay::None) {
@@ -163,8 +161,6 @@ impl Node {
 
     /// For a game's own lobby: connects to another node, which gets the other end from
     /// [`guests`](Node::guests).
-    ///
-    /// Under heavy loss either node may itself close the connection. Visit again then.
     pub fn visit(
         &self,
         host: EndpointAddr,
@@ -181,10 +177,6 @@ impl Node {
     /// Whether it was made by [`bind_relay_only`](Node::bind_relay_only).
     pub fn is_relay_only(&self) -> bool {
         self.confidants.is_some()
-    }
-
-    pub(crate) fn relays(&self) -> RelayMap {
-        self.relay.mode().relay_map()
     }
 
     /// A rival could name a relay of its own, only to see who connects to it.

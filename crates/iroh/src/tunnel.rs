@@ -4,7 +4,6 @@
 //! a relay that was down. Either outlasts the rejoin window, and a proxy is the one way that iroh gives to those sockets.
 
 use std::collections::VecDeque;
-use std::future::pending;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -15,7 +14,7 @@ use iroh::dns::DnsResolver;
 use skidline_net::fresh_life;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::task::{JoinHandle, JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -30,8 +29,6 @@ const LOOKUP: Duration = Duration::from_secs(3);
 /// The time between two dials, and how long each has.
 const REDIAL: Duration = Duration::from_millis(250);
 const DIAL: Duration = Duration::from_millis(1500);
-/// A call that has had no answer for this long may be held by a forwarder, so more are made beside it.
-const HELD: Duration = Duration::from_secs(1);
 /// The line is tried once writes have had no answer for this long.
 const SILENCE: Duration = Duration::from_millis(1500);
 /// A line that takes this long to connect on was down, so the old connection is backing off.
@@ -136,70 +133,38 @@ async fn serve(
 
 /// Gives a connection on which the relay has begun to answer what `near` says, after what it has `said`.
 ///
-/// A forwarder in front of a relay that is down takes the call, and then hangs up or holds it. If iroh saw that, it would back off.
+/// A forwarder in front of a relay that is down takes the call and then hangs up. If iroh saw that, it would back off.
 async fn first_answer(
     mut near: impl AsyncRead + Unpin,
-    far: TcpStream,
+    mut far: TcpStream,
     relay: &mut Addresses,
-    said: Vec<u8>,
+    mut said: Vec<u8>,
     mending: &Mending,
 ) -> Option<TcpStream> {
-    let (said, mut calls) = (watch::Sender::new(said), JoinSet::new());
-    let listen = async {
-        let mut buffer = [0; 4096];
-        while said.borrow().len() < LONGEST_GREETING {
-            let length = near.read(&mut buffer).await.ok().filter(|&length| length > 0)?;
-            said.send_modify(|it| it.extend(&buffer[..length]));
-        }
-        pending::<Option<()>>().await
-    };
-    let call_until_answered = async {
-        calls.spawn(call(far, said.subscribe()));
-        let mut pause = HELD;
-        loop {
-            let another = async {
-                sleep(pause).await;
-                relay.known.rotate_left(1);
-                relay.connect().await
-            };
+    let (mut buffer, mut answer) = ([0; 4096], [0]);
+    loop {
+        let _ = far.set_nodelay(true);
+        // A router that has forgotten this connection lets a second through, so only the system can tell.
+        #[cfg(target_os = "linux")]
+        drop(socket2::SockRef::from(&far).set_tcp_user_timeout(Some(UNACKNOWLEDGED)));
+        let mut written = far.write_all(&said).await;
+        while written.is_ok() {
             tokio::select! {
-                far = another => drop(calls.spawn(call(far?, said.subscribe()))),
-                Some(ended) = calls.join_next() => if let Ok(Some(answered)) = ended {
-                    return Some(answered);
+                read = near.read(&mut buffer), if said.len() < LONGEST_GREETING => {
+                    let more = &buffer[..read.ok().filter(|&length| length > 0)?];
+                    said.extend(more);
+                    written = far.write_all(more).await;
+                }
+                peeked = far.peek(&mut answer) => match peeked {
+                    Ok(1..) => return Some(far),
+                    _ => break,
                 },
             }
-            mending.is_due.store(true, Relaxed);
-            pause = REDIAL;
         }
-    };
-    let (mut far, written) = tokio::select! {
-        _hung_up = listen => return None,
-        answered = call_until_answered => answered?,
-    };
-    far.write_all(&said.send_replace(Vec::new())[written..]).await.ok()?;
-    let answered = far.peer_addr().ok()?;
-    relay.known.sort_by_key(|it| *it != answered);
-    Some(far)
-}
-
-/// Passes on all that is `said`, until an answer begins. Gives the connection back then, and how much has gone on it.
-async fn call(
-    mut far: TcpStream,
-    mut said: watch::Receiver<Vec<u8>>,
-) -> Option<(TcpStream, usize)> {
-    let _ = far.set_nodelay(true);
-    // A router that has forgotten this connection lets a second through, so only the system can tell.
-    #[cfg(target_os = "linux")]
-    drop(socket2::SockRef::from(&far).set_tcp_user_timeout(Some(UNACKNOWLEDGED)));
-    let (mut written, mut answer) = (0, [0]);
-    loop {
-        let more = said.borrow_and_update()[written..].to_vec();
-        far.write_all(&more).await.ok()?;
-        written += more.len();
-        tokio::select! {
-            changed = said.changed() => changed.ok()?,
-            peeked = far.peek(&mut answer) => return matches!(peeked, Ok(1..)).then_some((far, written)),
-        }
+        mending.is_due.store(true, Relaxed);
+        sleep(REDIAL).await;
+        relay.known.rotate_left(1);
+        far = relay.connect().await?;
     }
 }
 

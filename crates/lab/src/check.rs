@@ -3,16 +3,13 @@
 mod abandonment;
 mod certificates;
 mod ending;
-mod full_line;
 mod inputs;
 mod pace;
 mod rejoin;
 mod removals;
 mod replay;
 mod result;
-mod returns;
 mod rollback;
-mod sole_trouble;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -104,14 +101,8 @@ impl Verdict {
             match promise {
                 Promise::State => state::check(race, found),
                 Promise::Rollback => rollback::check(race, found),
-                Promise::Inputs => {
-                    inputs::check(race, found);
-                    full_line::check(race, found);
-                }
-                Promise::Rejoin => {
-                    rejoin::check(race, found);
-                    returns::check(race, found);
-                }
+                Promise::Inputs => inputs::check(race, found),
+                Promise::Rejoin => rejoin::check(race, found),
                 Promise::Result => result::check(race, found),
                 Promise::Ending => {
                     ending::check(race, found);

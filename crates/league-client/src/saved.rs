@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use skidline_net::{DataFolder, unless_stuck, write_durably};
-use skidline_sync::{Bytes, PublicKey, SecretKey};
+use skidline_sync::{Bytes, PublicKey};
 
-use crate::{Client, Error, PaperKind, Receipt, Signed};
+use crate::{Error, PaperKind, Receipt, Signed};
 
 const DISK_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -17,8 +17,8 @@ const DISK_PATIENCE: Duration = Duration::from_secs(4);
 pub struct Paper {
     path: PathBuf,
     id: Bytes<32>,
-    kind: PaperKind,
-    file: Vec<u8>,
+    pub(crate) kind: PaperKind,
+    pub(crate) file: Vec<u8>,
 }
 
 impl Paper {
@@ -59,44 +59,12 @@ impl Paper {
         read_signed(&self.receipt_path()).filter(is_its)
     }
 
-    fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
+    pub(crate) fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
         write_signed(self.receipt_path(), receipt)
     }
 
     fn receipt_path(&self) -> PathBuf {
         self.path.with_extension("receipt.json")
-    }
-}
-
-impl Client {
-    /// Hands in the result that is in `data`, or else the record of abandonment, and then any proof of cheating.
-    /// It saves the signed receipt beside each, and gives the first. `None` if there is no paper.
-    pub async fn hand_in_saved(
-        &self,
-        key: &SecretKey,
-        race: &str,
-        data: &DataFolder,
-    ) -> Result<Option<Receipt>, Error> {
-        let (its, mut first) = (folder_of_race(data, race)?, None);
-        for path in its.iter().flat_map(Paper::paths_in) {
-            let Some(paper) = Paper::at(&path)? else { continue };
-            first.get_or_insert(self.hand_in_paper(key, race, data, &paper).await?);
-        }
-        Ok(first)
-    }
-
-    /// Hands in one paper of a race whose call is in `data`, and saves the signed receipt beside it.
-    pub async fn hand_in_paper(
-        &self,
-        key: &SecretKey,
-        race: &str,
-        data: &DataFolder,
-        paper: &Paper,
-    ) -> Result<Receipt, Error> {
-        let call = || saved_call(data, race);
-        let (receipt, signed) =
-            self.hand_in_called(key, race, paper.kind, &paper.file, call).await?;
-        paper.save_receipt(&signed).map(|()| receipt)
     }
 }
 
@@ -106,7 +74,7 @@ fn kind(path: &Path) -> Option<PaperKind> {
 }
 
 /// Where the papers of this race are, in a folder that may have been used again since.
-fn folder_of_race(data: &DataFolder, race: &str) -> Result<Option<DataFolder>, Error> {
+pub(crate) fn folder_of_race(data: &DataFolder, race: &str) -> Result<Option<DataFolder>, Error> {
     match data.of_race(race).map_err(|error| Error::Unreadable(Paper::path_in(data), error))? {
         Some(its) => Ok(Some(its)),
         // What is there is another race's, unless it is too damaged to say.
@@ -128,7 +96,7 @@ pub(crate) fn save_call_among_others(
     write_signed(named_call_path(data, race), call)
 }
 
-fn saved_call(data: &DataFolder, race: &str) -> Option<Signed> {
+pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Option<Signed> {
     read_signed(&named_call_path(data, race)).or_else(|| read_signed(&call_path(data)))
 }
 

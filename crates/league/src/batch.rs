@@ -2,8 +2,7 @@
 //!
 //! So the statements and commits in a second hardly grow with the load. And a client that hangs up cancels nothing half done.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -29,16 +28,7 @@ pub static BACK_ROOM: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("threads can be started")
 });
 
-/// So many are enough to find out that the database is back.
-const PROBES: usize = 64;
-
-/// A copy that hangs loses its locks after 3 s.
-const HELD_AT_MOST: Duration = Duration::from_secs(8);
-
-pub struct Batcher<Q, A> {
-    sender: mpsc::Sender<(Q, oneshot::Sender<A>)>,
-    has_failed: Arc<AtomicBool>,
-}
+pub struct Batcher<Q, A>(mpsc::Sender<(Q, oneshot::Sender<A>)>);
 
 /// How one kind of request is batched.
 pub struct Lane {
@@ -58,16 +48,12 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
     ) -> Self {
         let (sender, mut receiver) = mpsc::channel::<(Q, oneshot::Sender<A>)>(BACKLOG);
         let (database, metrics) = (database.clone(), metrics.clone());
-        let has_failed = Arc::<AtomicBool>::default();
-        let batcher = Batcher { sender, has_failed: has_failed.clone() };
         BACK_ROOM.spawn(async move {
             let mut batch = Vec::new();
             while receiver.recv_many(&mut batch, lane.most).await > 0 {
                 let (began, is_full) = (Instant::now(), batch.len() == lane.most);
                 let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-                let work = database.unless_it_moves(work(database.clone(), questions));
-                let answers = metrics.timed(lane.name, work).await;
-                has_failed.store(answers.is_none(), Relaxed);
+                let answers = metrics.timed(lane.name, work(database.clone(), questions)).await;
                 for (asker, answer) in askers.into_iter().zip(answers.unwrap_or_default()) {
                     let _hung_up = asker.send(answer);
                 }
@@ -76,38 +62,18 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
                 }
             }
         });
-        batcher
-    }
-
-    /// Whether one more question would most likely be refused, now or after its wait.
-    pub fn is_swamped(&self) -> bool {
-        BACKLOG - self.sender.capacity()
-            >= if self.has_failed.load(Relaxed) { PROBES } else { BACKLOG / 2 }
+        Batcher(sender)
     }
 
     /// For work that nobody waits for, and that may be lost.
     pub fn tell(&self, question: Q) {
-        let _backlog_is_full = self.sender.try_send((question, oneshot::channel().0));
+        let _backlog_is_full = self.0.try_send((question, oneshot::channel().0));
     }
 
     /// After a refusal the work may have been done or not, so it must be safe to ask again.
     pub async fn ask(&self, question: Q) -> Result<A, Refusal> {
         let (asker, answer) = oneshot::channel();
-        self.sender.try_send((question, asker)).or(Err(Refusal::Unavailable))?;
+        self.0.try_send((question, asker)).or(Err(Refusal::Unavailable))?;
         answer.await.or(Err(Refusal::Unavailable))
-    }
-}
-
-impl<Q: Clone + Send + 'static, A: Send + 'static> Batcher<Q, Option<A>> {
-    /// For work that gives no answer while another copy holds its rows. It asks again with each batch, so that only it waits.
-    pub async fn insist(&self, question: Q) -> Result<A, Refusal> {
-        let mut held_since = None;
-        loop {
-            if let Some(answer) = self.ask(question.clone()).await? {
-                return Ok(answer);
-            } else if held_since.get_or_insert_with(Instant::now).elapsed() > HELD_AT_MOST {
-                return Err(Refusal::Unavailable);
-            }
-        }
     }
 }

@@ -6,13 +6,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use skidline_league_client::unix_ms;
-use tokio::time::{Instant, sleep_until};
 
+use crate::database::Turn;
 use crate::tables::Race;
 use crate::{League, http, queue, uptime};
-
-/// The low bits of a key's first two bytes. The keys that differ only from there on are one in 1,024.
-const SLICE: u16 = 63;
 
 pub async fn run(league: Arc<League>) -> Infallible {
     let league = &*league;
@@ -21,9 +18,6 @@ pub async fn run(league: Arc<League>) -> Infallible {
         // By itself too, so that a long round of hearings leaves no gap.
         never = every(1000, league, "uptime", || async { uptime::note(&league.database, league.began).await.map(drop) }) => never,
         never = every(1000, league, "hearings", || close_hearings(league)) => never,
-        never = every(1000, league, "ladder", || league.ladder.refresh(&league.database, league.settings.boards(unix_ms()))) => never,
-        never = every(1000, league, "builds", || league.read_builds()) => never,
-        never = league.database.follow_the_primary(league.public_key()) => never,
         never = every(2000, league, "sweeping", || sweep(league)) => never,
     }
 }
@@ -34,11 +28,9 @@ async fn every<F: Future<Output = Result<()>>>(
     name: &str,
     chore: impl Fn() -> F,
 ) -> Infallible {
-    let mut began = Instant::now();
     loop {
-        sleep_until(began + Duration::from_millis(milliseconds)).await;
-        began = Instant::now();
-        league.metrics.timed(name, league.database.unless_it_moves(chore())).await;
+        tokio::time::sleep(Duration::from_millis(milliseconds)).await;
+        league.metrics.timed(name, chore()).await;
     }
 }
 
@@ -50,33 +42,17 @@ async fn close_hearings(league: &League) -> Result<()> {
 /// A bounded amount at a time, so that it catches up after an outage too.
 async fn sweep(league: &League) -> Result<()> {
     league.gate.forget_the_idle();
+    let Some(mut turn) = league.database.take_turn(Turn::Sweeping).await? else { return Ok(()) };
     let now = unix_ms();
-    sweep_tickets(league, now).await?;
-    let Some(mut turn) = league.database.begin_sweeping().await? else { return Ok(()) };
     let sql =
         "DELETE FROM nonces WHERE time < $1 AND time < (SELECT MIN(time) FROM nonces) + 10000";
     turn.run(sql, [(now - http::NONCES_KEPT_MS).into()]).await?;
     let sql = "DELETE FROM calls WHERE race < $1";
     turn.run(sql, [Race::id_at(now - 2 * queue::CALL_KEPT_MS).into()]).await?;
-    let sql = "DELETE FROM handouts WHERE race = ANY (ARRAY(SELECT race FROM handouts WHERE race < $1 ORDER BY race LIMIT 100000))";
+    let sql = "DELETE FROM handouts WHERE race IN (SELECT race FROM handouts WHERE race < $1 ORDER BY race LIMIT 20000)";
     turn.run(sql, [Race::id_at(now - queue::HANDOUT_KEPT_MS).into()]).await?;
+    let sql = "DELETE FROM tickets WHERE expires < $1
+               AND key IN (SELECT key FROM tickets WHERE expires < $1 FOR UPDATE SKIP LOCKED)";
+    turn.run(sql, [now.into()]).await?;
     turn.commit().await
-}
-
-/// Those that waited have addresses, and go at once. No index says when the rest expire, so it looks through a few of them.
-/// It is in no transaction, since their players may come back.
-async fn sweep_tickets(league: &League, now: i64) -> Result<()> {
-    let sql = |which| {
-        format!(
-            "DELETE FROM tickets WHERE key = ANY (ARRAY(
-            SELECT key FROM tickets WHERE {which} AND expires < $1 LIMIT 20000 FOR UPDATE SKIP LOCKED))"
-        )
-    };
-    let mut connection = league.database.connect().await?;
-    connection.run(&sql("since IS NOT NULL"), [now.into()]).await?;
-    let first = fastrand::u16(..) & !SLICE;
-    let [from, to] = [format!("{first:04x}"), format!("{:04x}{:f<60}", first | SLICE, "")];
-    connection
-        .run(&sql("key BETWEEN unhex($2) AND unhex($3)"), [now.into(), from.into(), to.into()])
-        .await
 }

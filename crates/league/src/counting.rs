@@ -22,12 +22,15 @@ use crate::uptime::Uptime;
 use ledger::{Filed, Filing, Motion};
 pub use verdict::Gist;
 
+/// How often a filing finds its rows taken and tries again, before it has its whole batch wait for them.
+const TRIES: u32 = 8;
+
 /// One race as this copy last filed it, for as long as requests about it keep coming.
 type Desk = Turns<Option<Race>>;
 
 pub struct Counter {
     lookups: Batcher<String, Option<Race>>,
-    filings: Batcher<Filing, Option<Filed>>,
+    filings: Batcher<Filing, Filed>,
     books: Batcher<Vec<Bytes<8>>, Reached>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
     verifiers: Arc<Semaphore>,
@@ -37,8 +40,8 @@ pub struct Counter {
 
 impl Counter {
     pub fn new(settings: &Settings, database: &Database, metrics: &Metrics) -> Counter {
-        let lookups = Lane { name: "lookups", pace_ms: 15, most: 1000 };
-        let filings = Lane { name: "filings", pace_ms: 40, most: 400 };
+        let lookups = Lane { name: "lookups", pace_ms: 5, most: 1000 };
+        let filings = Lane { name: "filings", pace_ms: 10, most: 400 };
         let (hearing_ms, its) = (i64::from(settings.hearing) * 1000, metrics.clone());
         let (books, book) =
             (Lane { name: "books", pace_ms: 50, most: 5000 }, book::Book::default());
@@ -75,8 +78,8 @@ impl Counter {
     ) -> Result<Receipt, Refusal> {
         let (desk, identity) = (self.desk(id), result.id());
         let (race, _) = self.seat_in(id, by).await?;
-        if let Some(receipt) = receipt_if_counted(&race, identity) {
-            return Ok(receipt);
+        if race.result == Some(identity) && race.folio.is_some() {
+            return Ok(receipt(&race, identity));
         }
         // What is on the desk now was filed since that look, so it is no older than this request.
         let mut filed = desk.lock().await;
@@ -148,7 +151,16 @@ impl Counter {
     }
 
     async fn file(&self, race: &str, motion: Motion) -> Result<Race, Refusal> {
-        self.filings.insist(Filing { race: race.into(), motion }).await?
+        for tried in 0..=TRIES {
+            let filing =
+                Filing { race: race.into(), motion: motion.clone(), waits: tried == TRIES };
+            match self.filings.ask(filing).await? {
+                Filed::Done(race) => return Ok(race),
+                Filed::Refused(refusal) => return Err(refusal),
+                Filed::Busy => {}
+            }
+        }
+        Err(Refusal::Unavailable)
     }
 
     /// Off the threads that serve, and no more at once than there are cores.
@@ -184,11 +196,6 @@ impl Counter {
 fn seat_of(race: &Race, key: &PublicKey) -> Result<usize, Refusal> {
     let keys = race.keys().or(Err(Refusal::Unavailable))?;
     keys.iter().position(|it| it == key).ok_or(Refusal::NoSeat)
-}
-
-/// For a result with this identity, if it is the one that counts.
-pub fn receipt_if_counted(race: &Race, result: Bytes<32>) -> Option<Receipt> {
-    (race.result == Some(result) && race.folio.is_some()).then(|| receipt(race, result))
 }
 
 fn receipt(race: &Race, paper: Bytes<32>) -> Receipt {

@@ -8,13 +8,11 @@ mod log;
 mod peer;
 mod sample;
 mod search;
-mod standings;
 mod stream;
 mod timed;
 mod turn;
 mod vote;
 mod walk;
-mod window;
 mod world;
 
 use std::collections::BTreeSet;
@@ -25,14 +23,12 @@ use itertools::Itertools;
 use crate::code;
 pub use case::Case;
 pub use claims::{Claim, Sight};
-pub use holders::{Design, late_holder, release, silence};
+pub use holders::{Design, Drops, release, silence};
 pub use search::search;
-pub use standings::{duel, fairness};
 pub use timed::{Field, agree, decide, declare, impose, race};
-pub use turn::{turn, wavering};
+pub use turn::turn;
 pub use vote::Vote;
 pub use walk::walk;
-pub use window::out_at_the_finish;
 
 /// Threads for one check. Tests run several checks at once.
 const THREADS: usize = 4;

@@ -1,9 +1,7 @@
-//! The small cases of the roll, and of what a race is rated by. `long.rs` has the larger ones.
+//! The small cases of the roll. `long.rs` has the larger ones.
 
 use skidline_model::check::Sight::*;
-use skidline_model::check::{
-    Case, duel, fairness, out_at_the_finish, search, turn, walk, wavering,
-};
+use skidline_model::check::{Case, search, turn, walk};
 
 #[test]
 fn a_late_input_has_one_fate_whatever_the_liar_says() {
@@ -61,24 +59,4 @@ fn extra_delays_that_come_and_go_change_no_answer() {
 #[test]
 fn a_strike_is_proposed_whenever_the_halts_allow_one() {
     turn().assert_sound(&[Strike]);
-}
-
-#[test]
-fn a_seat_that_keeps_changing_its_halt_holds_up_no_strike() {
-    wavering().assert_sound(&[]);
-}
-
-#[test]
-fn a_minority_can_neither_make_standings_fair_nor_erase_them() {
-    (2..=12).for_each(|seats| fairness(seats, 0..2000).assert_sound(&[Belief, Unfair]));
-}
-
-#[test]
-fn a_duel_stops_near_its_standings_and_only_for_a_liar() {
-    duel(0..20_000).assert_sound(&[Stop]);
-}
-
-#[test]
-fn a_seat_that_is_out_at_the_finish_is_last_just_if_it_had_quit() {
-    (3..=12).for_each(|seats| out_at_the_finish(seats, 0..200).assert_sound(&[Removal]));
 }

@@ -6,13 +6,13 @@ use std::thread::{self, JoinHandle, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use skidline_grandstand::{HoldBack, REFRESH, WatchArgs, announce};
 use skidline_lobby::Card;
 use skidline_net::now;
 use skidline_sync::{Node, PublicKey, Roster, SecretKey};
 use skidline_terminal::{say, warn};
 use skidline_watch::BadLink;
 use skidline_watch::webrtc::{Booth, Channels, Follow, Usher, Venue};
-use skidline_window::grandstand::{HoldBack, REFRESH, WatchArgs, announce};
 
 const SEE_OFF: Duration = Duration::from_secs(2);
 
@@ -148,5 +148,5 @@ pub fn watch(args: WatchArgs) -> Result<ExitCode> {
     if args.server.is_some() {
         announce(&venue.link(link.clone(), endpoint.key()));
     }
-    skidline_window::grandstand::watch(&args, &link, (args.udp(&link)?, Channels::new(endpoint)))
+    skidline_grandstand::watch(&args, &link, (args.udp(&link)?, Channels::new(endpoint)))
 }

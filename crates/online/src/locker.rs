@@ -5,16 +5,14 @@
 //! A disk that is stuck, full or read-only costs only that: the player is warned, and races.
 
 use std::cmp::Reverse;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use skidline_lobby::{Card, Secret};
-use skidline_net::{
-    FileError, RosterFile, create_key, fresh_key, lock_folder, read_key, unless_stuck,
-};
+use skidline_net::{FileError, RosterFile, create_key, fresh_key, read_key, unless_stuck};
 use skidline_sync::{Config, SecretKey};
 use skidline_terminal::warn;
 
@@ -145,9 +143,7 @@ impl Locker {
 
     fn first_free(folders: impl IntoIterator<Item = PathBuf>) -> Result<Option<Locker>> {
         for folder in folders {
-            if let Some(lock) =
-                lock_folder(&folder).map_err(FileError::about("data folder", &folder))?
-            {
+            if let Some(lock) = lock(&folder).map_err(FileError::about("data folder", &folder))? {
                 let key = folder.join("key");
                 let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
                 let last = last_heat(&folder).map(Heat::read).transpose()?;
@@ -312,6 +308,18 @@ fn last_heat(locker: &Path) -> Option<PathBuf> {
 fn last_written(locker: &Path) -> Option<SystemTime> {
     let files = fs::read_dir(last_heat(locker)?).ok()?.flatten();
     files.filter_map(|file| file.metadata().ok()?.modified().ok()).max()
+}
+
+pub fn lock(folder: &Path) -> io::Result<Option<File>> {
+    fs::create_dir_all(folder)?;
+    // On a read-only disk, one that is there can still be locked.
+    let path = folder.join("lock");
+    let file = File::create(&path).or_else(|error| File::open(&path).or(Err(error)))?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
 }
 
 #[cfg(test)]

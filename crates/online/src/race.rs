@@ -1,12 +1,13 @@
 //! The race itself, in which the host is a peer like any other.
 
 use std::fs::File;
+use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use skidline_kart::Bot;
-use skidline_lobby::Card;
+use skidline_lobby::{Card, LOBBY_WAIT};
 use skidline_net::{
     DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, fresh_life, now,
 };
@@ -28,21 +29,10 @@ pub struct Race<'a> {
     pub card: &'a Card,
     pub roster: Roster,
     pub folder: &'a std::path::Path,
-    pub config: Config,
+    pub lobby_wait: Duration,
     /// When to stop waiting for it to start.
     pub called_off_at: Option<Instant>,
     pub is_traced: bool,
-}
-
-/// Called once, as the race ends.
-pub type OnEnding = Option<Box<dyn FnOnce() + Send>>;
-
-/// What a ticket's race is run with, besides its card.
-pub struct Entrant {
-    /// This process's own.
-    pub life: Life,
-    pub is_traced: bool,
-    pub on_ending: OnEnding,
 }
 
 /// For a race that is known to be on.
@@ -55,8 +45,9 @@ pub fn run_heat(
     ways: &mut Ways,
     locker: &mut Locker,
     heat: &Heat,
-    Entrant { life, is_traced, on_ending }: Entrant,
+    life: Life,
     screen: &mut Screen,
+    is_traced: bool,
     is_past: impl FnOnce(&Ways, &Locker, &mut Player<Watched>, &mut Screen) -> Result<bool>,
 ) -> Result<Option<bool>> {
     let (Heat { card, folder, .. }, roster) = (heat, heat.card.roster()?);
@@ -66,10 +57,10 @@ pub fn run_heat(
         card.protocol(),
         folder.display()
     );
-    let race = Race { card, roster, folder, config: card.config(), called_off_at: None, is_traced };
+    let race =
+        Race { card, roster, folder, lobby_wait: LOBBY_WAIT, called_off_at: None, is_traced };
     let is_past = |ways: &_, player: &mut _, screen: &mut _| is_past(ways, locker, player, screen);
-    let is_still_there =
-        run_unless(ways, race, locker.key.clone(), life, screen, on_ending, is_past)?;
+    let is_still_there = run_unless(ways, race, locker.key.clone(), life, screen, is_past)?;
     if is_still_there.is_some() {
         locker.close();
     }
@@ -92,7 +83,7 @@ pub fn run(
     life: Life,
     screen: &mut Screen,
 ) -> Result<bool> {
-    Ok(run_unless(ways, race, key, life, screen, None, |_, _, _| Ok(false))? == Some(true))
+    Ok(run_unless(ways, race, key, life, screen, |_, _, _| Ok(false))? == Some(true))
 }
 
 /// As [`run`], but `is_past` has the player first. If it says so, the race is dropped as in a crash, and that gives `None`.
@@ -102,13 +93,13 @@ fn run_unless(
     key: SecretKey,
     life: Life,
     screen: &mut Screen,
-    mut on_ending: OnEnding,
     is_past: impl FnOnce(&Ways, &mut Player<Watched>, &mut Screen) -> Result<bool>,
 ) -> Result<Option<bool>> {
-    let Race { card, roster, folder, config, called_off_at, is_traced } = race;
+    let Race { card, roster, folder, lobby_wait, called_off_at, is_traced } = race;
     let data = DataFolder::new(folder);
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), called_off_at, ..Scene::new(card.game(), seat) };
+    let config = Config { lobby_wait, ..Config::default() };
     let setup = Setup { config, ..Setup::new(roster.clone(), key.clone(), life) };
     let show = |saved: &Saved| {
         say!("{}", Verdict::of_result(&saved.result, &roster, &scene.names).to_text(&scene.names));
@@ -127,14 +118,17 @@ fn run_unless(
         }
         return Ok(Some(true));
     }
-    say!("The input delay is {} frames.", setup.config.input_delay);
     say!("You have seat {seat}. The roster and the result go to {}", folder.display());
 
     let (mut meshes, links) = ways.mesh(card, &roster, &key, seat)?;
-    let (game, path) = (Watched::new(card.game()), folder.join(format!("seat-{seat}.jsonl")));
+    let (mut game, path) = (Watched::new(card.game()), folder.join(format!("seat-{seat}.jsonl")));
     let trace =
         is_traced.then(|| Spool::new(|| File::options().append(true).create(true).open(path)));
-    if is_traced {
+    if let Some(trace) = trace.clone() {
+        game = game.traced(seat, move |lines, is_signed| match is_signed {
+            true => drop(trace.clone().write_all(lines.as_bytes())),
+            false => trace.push(lines.as_bytes()),
+        });
         meshes.hold_until_idle();
     }
     let mut player = match Player::start(game, setup, meshes, data.clone(), Threads::Two) {
@@ -145,12 +139,9 @@ fn run_unless(
         }
         started => started?,
     };
-    trace.iter().for_each(|trace| player.trace_to(trace.clone()));
-    let mut feed = ways.feed.as_mut().map(|feed| feed.open(card, key, &roster));
-    player.observe(move |node| {
-        feed.iter_mut().for_each(|observer| observer(node));
-        on_ending.take_if(|_| node.ending().is_some()).into_iter().for_each(|tell| tell());
-    });
+    if let Some(feed) = &mut ways.feed {
+        player.observe(feed.open(card, key, &roster));
+    }
     if is_past(ways, &mut player, screen)? {
         player.abandon();
         return Ok(None);
@@ -174,7 +165,6 @@ fn run_unless(
             drive(player, &mut scene, &mut driver)?;
         }
     }
-    screen.summary = Some(scene.summary);
     if let Some(readout) = scene.readout {
         say!("{} rollbacks, {:.2}% stalled", readout.rollbacks, readout.stall * 100.0);
     }
@@ -223,7 +213,7 @@ impl Driver for Headless<'_> {
         self.warnings.update(&scene.unsaved);
         self.news_told = scene.news.len();
         let status = match &scene.stage {
-            Stage::Waiting(reason) | Stage::Overdue(reason) => reason.clone(),
+            Stage::Waiting(reason) => reason.clone(),
             Stage::Racing => format!("Racing: {}", self.links.to_text()),
             _ => return Ok(()),
         };

@@ -7,7 +7,7 @@ use std::process::{Child, Stdio};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use skidline_terminal::say;
 use skidline_webrtc::{Endpoint, IceServer, Introducer};
 
@@ -28,20 +28,12 @@ pub struct ServerArgs {
     /// The folder with the built page [default: the one that `cargo page` makes]
     #[arg(long, value_name = "DIR")]
     page: Option<PathBuf>,
-    /// A server that helps WebRTC through routers: stun:HOST:PORT or turn:USER:PASSWORD@HOST:PORT, and `turns:` for TLS. May be repeated.
+    /// A server that helps WebRTC through routers: stun:HOST:PORT or turn:USER:PASSWORD@HOST:PORT. May be repeated.
     // They let WebRTC through home routers; how many more players that connects was not measured. There are none by
     // default, so that no third party is contacted unasked. Give some for races across the internet. See
     // `journal/webrtc.md`, and `docs/browser.md` for which.
     #[arg(long, value_name = "SERVER", value_parser = checked)]
     ice: Vec<String>,
-    /// A relay that shares the secret: turn:HOST:PORT, or turns:HOST:PORT for TLS. Each player gets a login that expires. May be repeated.
-    // It joins players whose routers allow no direct path. There is none by default, since someone must run it, and each
-    // relayed player takes 0.56 Mbit/s of it. Give two for races across the internet. See `journal/ice.md`.
-    #[arg(long, value_name = "SERVER", requires = "turn_secret", value_parser = without_login)]
-    turn: Vec<String>,
-    /// The file with those relays' secret, which is coturn's `static-auth-secret`.
-    #[arg(long, value_name = "FILE", requires = "turn")]
-    turn_secret: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -62,13 +54,13 @@ pub struct LinkArgs {
     // It lets browsers in from beyond the host's own network; that gain was not measured. It is off since someone has
     // to run that server, and is trusted for the page. Give it when friends can't reach this machine. See "The
     // introducer" in `journal/webrtc.md`.
-    #[arg(long, value_name = "URL", conflicts_with_all = ["listen", "page", "ice", "turn"], value_parser = http)]
+    #[arg(long, value_name = "URL", conflicts_with_all = ["listen", "page", "ice"], value_parser = http)]
     server: Option<String>,
     /// Give out no link, and let in only those with the ticket.
     // It starts no server, and keeps all seats on iroh, which at 85 to 105 ms stalled 0 to 0.09% where WebRTC stalled
     // 0.3 to 2.4%. It is off since browsers then can't join. Turn it on if all have the program, above all between
     // continents. See `journal/webrtc.md`.
-    #[arg(long, conflicts_with_all = ["server", "listen", "page", "ice", "turn"])]
+    #[arg(long, conflicts_with_all = ["server", "listen", "page", "ice"])]
     no_link: bool,
     #[command(flatten)]
     own: ServerArgs,
@@ -76,11 +68,6 @@ pub struct LinkArgs {
 
 fn checked(text: &str) -> Result<String> {
     Ok(text.parse::<IceServer>().map(|_| text.into())?)
-}
-
-fn without_login(text: &str) -> Result<String> {
-    ensure!(!text.contains('@'), "leave the login out: it is made from the secret");
-    Ok(IceServer::expiring(text, "", "", 0).check().map(|()| text.into())?)
 }
 
 pub fn http(text: &str) -> Result<String> {
@@ -107,43 +94,25 @@ impl ServerArgs {
             .context(NOT_BUILT)
     }
 
-    fn secret(&self) -> Result<Option<String>> {
-        let Some(file) = &self.turn_secret else { return Ok(None) };
-        let text = skidline_net::read_text(file);
-        let text = text.with_context(|| format!("can't read {}", file.display()))?;
-        ensure!(!text.trim().is_empty(), "{} has no secret in it", file.display());
-        Ok(Some(text.trim().into()))
-    }
-
     fn spawn(&self) -> Result<Child> {
         let mut command = detached()?;
         command.args(["serve", "--until-idle", "--listen", &self.listen.to_string(), "--page"]);
         command.arg(self.page()?).args(self.ice.iter().map(|server| format!("--ice={server}")));
-        command.args(self.turn.iter().map(|server| format!("--turn={server}")));
-        self.turn_secret.iter().for_each(|file| _ = command.arg("--turn-secret").arg(file));
         Ok(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?)
     }
 }
 
 pub fn serve(ServeArgs { server, until_idle }: ServeArgs) -> Result<()> {
-    let page = if server.page.is_some() { Some(server.page()?) } else { server.page().ok() };
-    let relay_secret = server.secret()?;
-    let bare = |url: &String| IceServer { url: url.clone(), ..IceServer::default() };
-    let ice_servers = server.ice.iter().map(|it| it.parse());
-    let ice_servers = ice_servers.chain(server.turn.iter().map(bare).map(Ok));
-    let ice_servers = ice_servers.collect::<Result<_, _>>()?;
+    let page = Some(server.page()?);
+    let ice_servers = server.ice.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
     let listener = TcpListener::bind(server.listen);
     let listener = listener.with_context(|| format!("can't listen on {}", server.listen))?;
     let mut address = listener.local_addr()?;
     if address.ip().is_unspecified() {
         address.set_ip(own_address());
     }
-    match page {
-        Some(_) => say!("{ANNOUNCEMENT}http://{address}"),
-        None => say!("Players are introduced at http://{address}, but {NOT_BUILT}."),
-    }
-    let until_idle = until_idle.then_some(IDLE);
-    Ok(Introducer { page, ice_servers, relay_secret, until_idle }.serve(listener)?)
+    say!("{ANNOUNCEMENT}http://{address}");
+    Ok(Introducer { page, ice_servers, until_idle: until_idle.then_some(IDLE) }.serve(listener)?)
 }
 
 impl LinkArgs {

@@ -7,9 +7,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use skidline_iroh::Relay;
 use skidline_iroh::iroh::{EndpointAddr, TransportAddr};
-use skidline_lobby::Secret;
-use skidline_party::{Contact, from_code, to_code};
-use skidline_sync::Bytes;
+use skidline_lobby::{Secret, from_code, to_code};
 
 const PREFIX: &str = "skid1";
 
@@ -30,11 +28,6 @@ impl Ticket {
             Relay::None | Relay::Public => None,
         };
         Ticket { secret, host, relay_certificate }
-    }
-
-    pub fn contact(&self) -> Contact {
-        let address = postcard::to_stdvec(&self.host).unwrap_or_default();
-        Contact { key: Bytes(*self.host.id.as_bytes()), address }
     }
 
     /// Everyone uses the host's relay, so a player who restarts is still where the card says.

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skidline_kart::{Rules, Skidline};
-use skidline_sync::{MAX_DATAGRAM, MAX_SEATS, PublicKey, SecretKey, Time};
+use skidline_sync::{MAX_DATAGRAM, PublicKey, SecretKey, Time, USUAL_SEATS};
 use skidline_watch::Rerun;
-use skidline_webrtc::{Datagram, Endpoint, now};
+use skidline_webrtc::{Datagram, Endpoint, Meeting, now};
 use wasm_bindgen::prelude::*;
 
-use crate::locker::Locker;
+use crate::race::Locker;
 
 const PART: usize = MAX_DATAGRAM - 16;
 /// 39 MB, which is twice an hour's race of eight.
@@ -64,21 +64,21 @@ impl Reel {
     pub fn new(locker: &str, own: Vec<u8>) -> Result<Reel, JsError> {
         let locker: Locker = serde_json::from_str(locker)?;
         let (Some(card), Some(roster), Some(result)) =
-            (&locker.card, locker.roster_file(), &locker.result)
+            (&locker.card, locker.roster(), &locker.result)
         else {
             return Err(JsError::new("the race has no result"));
         };
         let key = SecretKey::from_seed(locker.seed.0);
         let by_link = card.players.iter().filter(|it| it.address.is_none() && !it.bot);
         let rivals = Vec::from_iter(by_link.map(|it| it.key).filter(|it| *it != key.public()));
-        let mut meeting = locker.meeting();
-        meeting.room += &format!("-replay-{}", card.heat);
+        let room = format!("{}-replay-{}", card.room(), card.heat);
+        let meeting = Meeting::new(&locker.link.introducer, room);
         let endpoint = (!rivals.is_empty()).then(|| Endpoint::open(key, &meeting).ok()).flatten();
         let head = [roster.as_bytes(), b"\n", result.as_bytes()].concat();
         let whole = playable(&[&head, &own]);
         let mut sources = Vec::new();
         if let Some(endpoint) = &endpoint {
-            endpoint.admit_strangers(MAX_SEATS);
+            endpoint.admit_strangers(USUAL_SEATS);
             for &key in rivals.iter().filter(|_| whole.is_none()) {
                 endpoint.connect(key);
                 sources.push(Source { key, count: None, parts: BTreeMap::new(), next: 0 });

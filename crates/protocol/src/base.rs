@@ -3,7 +3,6 @@
 pub mod bytes;
 pub mod config;
 pub mod divergence;
-pub mod fields;
 pub mod game;
 pub mod obstacle;
 pub mod ranking;

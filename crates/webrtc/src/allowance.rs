@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
-use skidline_sync::{Debt, Time};
+use skidline_sync::Time;
 
 /// Allows a burst, and after that one in each period.
 pub struct Allowance {
     burst: u32,
     period: Duration,
-    debt: Debt,
+    /// When all that it has allowed will have been paid for.
+    paid_at: Time,
 }
 
 impl Allowance {
     pub const fn new(burst: u32, period: Duration) -> Allowance {
-        Allowance { burst, period, debt: Debt::NONE }
+        Allowance { burst, period, paid_at: Time(0) }
     }
 
     pub fn take(&mut self, now: Time) -> bool {
@@ -22,10 +23,10 @@ impl Allowance {
 
     /// All of them or none.
     pub fn take_many(&mut self, count: u32, now: Time) -> bool {
-        let price = self.period * count;
-        let is_allowed = self.debt.left(now) + price <= self.period * self.burst;
+        let paid_at = self.paid_at.max(now) + self.period * count;
+        let is_allowed = paid_at - now <= self.period * self.burst;
         if is_allowed {
-            self.debt.charge(price, now);
+            self.paid_at = paid_at;
         }
         is_allowed
     }

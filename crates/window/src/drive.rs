@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use skidline_net::Player;
 use skidline_sync::{Ending, FRAMES_PER_SECOND, Status};
 
+use crate::live::trace_ending;
 use crate::{Live, Scene, Stage, Verdict, Watched};
 
 /// Whoever is at the controls: a person or a bot.
@@ -15,10 +16,6 @@ pub trait Driver {
     fn button(&mut self) -> bool;
     /// Whether they want to leave the race.
     fn quits(&mut self) -> bool;
-    /// Whether they have just asked to finish unranked.
-    fn finishes_unranked(&mut self) -> bool {
-        false
-    }
     /// They have left, and are shown nothing more.
     fn close(&mut self) {}
     /// Shows one refresh.
@@ -58,16 +55,14 @@ pub fn drive(
             driver.close();
             return see_out(player, scene);
         }
-        if driver.finishes_unranked() {
-            let _the_missing_are_back = player.finish_unranked();
-        }
         live.refresh(&mut player, driver.button(), scene)?;
-        (scene.unsaved, scene.summary) = (player.unsaved().into(), player.summary());
+        scene.unsaved = player.unsaved().into();
         if player.view().status == Status::Lobby
             && scene.called_off_at.is_some_and(|it| it <= Instant::now())
         {
             player.abandon();
-            scene.stage = Stage::Over(Verdict::called_off());
+            let summary = "The race is called off: too few of its players came".into();
+            scene.stage = Stage::Over(Verdict { ranking: Vec::new(), summary, verified: false });
             return Ok(());
         }
         driver.see(scene)?;
@@ -81,7 +76,8 @@ fn see_out(mut player: Player<Watched>, scene: &mut Scene) -> io::Result<()> {
         skidline_terminal::explain_stay();
     }
     player.close()?;
-    (scene.unsaved, scene.summary) = (player.unsaved().into(), player.summary());
+    trace_ending(&mut player);
+    scene.unsaved = player.unsaved().into();
     let ending = player.ending().unwrap_or(&Ending::Left);
     scene.stage = Stage::Over(Verdict::of_ending(ending, player.roster(), &scene.names));
     Ok(())

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_folders};
-use skidline_net::{DataFolder, FileError, RosterFile, parse_replay, paths_in, read_text};
+use skidline_net::{DataFolder, FileError, RosterFile, read_text};
 use skidline_sync::{
     Change, Frame, InvalidReplay, Outcome, RaceResult, Replay, Replayed, Roster, Rulings,
 };
@@ -88,7 +88,7 @@ pub fn replay<G: Playable>(
     Ok(ExitCode::SUCCESS)
 }
 
-/// For the folder of a player who was removed, left, or lost the quorum.
+/// For the folder of a player who was removed.
 fn without_a_result<G: Playable>(
     path: &Path,
     roster: &Roster,
@@ -156,12 +156,14 @@ fn find_result(folder: &Path, roster: &Roster) -> Result<RaceResult> {
 }
 
 fn files_ending(folder: &Path, suffix: &str) -> Result<Vec<PathBuf>> {
-    let mut paths = paths_in(folder)?;
+    let entries = fs::read_dir(folder).map_err(FileError::about("folder", folder))?;
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
     paths.retain(|path| path.to_string_lossy().ends_with(suffix));
+    paths.sort();
     Ok(paths)
 }
 
 fn read_replay(path: &Path) -> Result<Replay> {
     let bytes = fs::read(path).map_err(FileError::about("replay", path))?;
-    Ok(parse_replay(&bytes).map_err(FileError::about("replay", path))?)
+    Ok(Replay::parse(&bytes).map_err(FileError::about("replay", path))?)
 }

@@ -224,12 +224,6 @@ def one_ruling_is_decided(wire):
         yield "the result's log is not the one that was voted"
 
 
-def is_a_latecomer(wire: Wire, seat: int, life: str, height: int) -> bool:
-    """Whether that is the roster's life, of a seat that has had no term. It may vote on rulings, and needs no state."""
-    has_had_a_term = any(term.height <= height for term in wire.decisions[0].terms[seat])
-    return wire.race.roster["first_lives"][seat][:8] == life and not has_had_a_term
-
-
 @check
 def only_admitted_lives_sign(wire):
     log, times, _ = wire.decisions
@@ -245,7 +239,7 @@ def only_admitted_lives_sign(wire):
             terms = log.terms[seat]
         else:
             height = body["height"] if body else len(log.rulings)
-            if kind == "vote" and (height == 0 or is_a_latecomer(wire, seat, life, height)):
+            if height == 0 and kind == "vote":
                 continue
             terms = [term for term in log.terms[seat] if term.height <= height][-1:]
         # A seat's own vote can be the one that completes the start, so that it knows before the wire does.
@@ -299,13 +293,6 @@ def certificates_were_voted(wire):
         for s in reversed(wire.sightings)
         if s.kind == "vote" and s.body["height"] == 0 and "precommit" in s.body["ballot"]
     }
-    # The last state may also be loaded on the precommits for the finish.
-    finished = {
-        (s.seat, last["frame"], last["state"]): s.t
-        for s in reversed(wire.sightings)
-        if s.kind == "vote" and "precommit" in s.body["ballot"] and "end" in s.body["ballot"]["precommit"]
-        if (last := s.body["ballot"]["precommit"]["end"][1]["last"])
-    }
     for seat, event in race.honest_events("checkpoint") + race.honest_events("load"):
         for signer in set(event["signers"]) - {seat}:
             seen = (
@@ -313,8 +300,6 @@ def certificates_were_voted(wire):
                 if event["frame"] == -1
                 else voted.get((signer, event["frame"], event["hash"]), inf)
             )
-            if event["ev"] == "load":
-                seen = min(seen, finished.get((signer, event["frame"], event["hash"]), inf))
             if seen > event["t"]:
                 yield f"seat {seat} had no vote of seat {signer}: {event}"
     digests = {frame: it.digest for frame, it in race.roll.frames.items() if frame in race.history} if race.log else {}

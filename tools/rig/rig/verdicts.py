@@ -1,9 +1,14 @@
-"""Adds up judged races: in how many each promise arose, and in how many it broke."""
+"""Renews the rig's figures in docs/promises.md: the line that names the code, and the last column of its table."""
 
+import re
 from collections import Counter
+from pathlib import Path
 
 from .known import bug_behind
 from .record import OVERLOADED
+
+DOCUMENT = Path(__file__).resolve().parents[3] / "docs/promises.md"
+HEADING, NEXT_HEADING = "### By the rig\n", "### By other means\n"
 
 
 def cause(race, claim):
@@ -16,16 +21,23 @@ def verdict(promise, races):
     for race in checked:
         claims = [claim for claim in race["broken"] if claim.split()[0] == promise]
         bugs.update(sorted({cause(race, claim) for claim in claims})[:1])
+    if not checked:
+        return "did not arise"
     if not bugs:
         return f"held in {len(checked)} of {len(checked)}"
     causes = ", ".join(f"{bug}: {count}" for bug, count in sorted(bugs.items()))
-    return f"broken in {bugs.total()} of {len(checked)} ({causes})"
+    return f"**broken** in {bugs.total()} of {len(checked)} ({causes})"
 
 
-def tell(races):
-    print(
-        f"{len(races)} races, of which {sum(race['results'] == 1 for race in races)} had one result. In"
+def renew(races, code):
+    before, rest = DOCUMENT.read_text().split(HEADING)
+    part, after = rest.split(NEXT_HEADING)
+    seeds = ", ".join(map(str, sorted({race["seed"] for race in races})))
+    summary = (
+        f"**Code:** {code}. **Races:** {len(races)}, of {len({race['name'] for race in races})} cases, with seeds"
+        f" {seeds}. {sum(race['results'] == 1 for race in races)} had one result. In"
         f" {sum(race['held_ms'] > 100 for race in races)} the machine's load held a peer up for over 100 ms."
     )
-    for number in sorted({int(it[1:]) for race in races for it in race["checked"] if it.startswith("P")}):
-        print(f"P{number} {verdict(f'P{number}', races)}")
+    part = re.sub(r"(?m)^\*\*Code:\*\*.*$", lambda _: summary, part)
+    part = re.sub(r"(?m)^(\| (P\d+) \|.*\|)[^|]*\|$", lambda row: f"{row[1]} {verdict(row[2], races)} |", part)
+    DOCUMENT.write_text(before + HEADING + part + NEXT_HEADING + after)

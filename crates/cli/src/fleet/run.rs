@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{abandonment_file, race_name, replay_file, result_file, trace_file};
-use skidline_launcher::system::{explain, raise_limits};
 use skidline_net::{DataFolder, FileError, RosterFile, read_key, write_durably};
 use skidline_sync::Seat;
 use skidline_terminal::{say, warn};
@@ -21,6 +20,7 @@ use super::record::{
 };
 use crate::entry::Entry;
 use crate::peer::{LOOK_FOR_ROSTER, Settings};
+use crate::system::{explain, raise_limits};
 
 /// Between two launches: not a whole part of a frame, so that the races don't all beat at once.
 const LAUNCH_GAP: Duration = Duration::from_millis(3);

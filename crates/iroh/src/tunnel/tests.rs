@@ -83,36 +83,6 @@ async fn strangers_push_out_only_each_other() {
     assert_eq!(own.read_u8().await.unwrap(), 7);
 }
 
-#[tokio::test]
-async fn a_call_that_is_held_is_kept_beside_new_ones_and_any_may_answer() {
-    for answering in [0, 2] {
-        let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut relay =
-            Addresses { known: vec![front.local_addr().unwrap()], lookups: JoinSet::new() };
-        let (mut iroh, near) = tokio::io::duplex(64);
-        iroh.write_all(b"lo").await.unwrap();
-        let dial = async {
-            let (far, mending) = (relay.connect().await.unwrap(), Mending::default());
-            let far = first_answer(near, far, &mut relay, b"hel".into(), &mending).await;
-            assert_eq!(far.unwrap().read_u8().await.unwrap(), 7);
-        };
-        let hold = async {
-            let mut held = Vec::new();
-            while held.len() < 3 {
-                let (mut call, mut greeting) = (front.accept().await.unwrap().0, [0; 5]);
-                // Of two dials that get through together, one is dropped.
-                if call.read_exact(&mut greeting).await.is_ok() {
-                    assert_eq!(&greeting, b"hello");
-                    held.push(call);
-                }
-            }
-            held[answering].write_u8(7).await.unwrap();
-            held
-        };
-        timeout(LONG, async { tokio::join!(dial, hold) }).await.expect("it waits for one call");
-    }
-}
-
 /// Only Linux has a second address on loopback unasked.
 #[cfg(target_os = "linux")]
 #[tokio::test]

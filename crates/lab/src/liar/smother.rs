@@ -20,9 +20,6 @@ use crate::scenario::Fault;
 const BEFORE: i32 = 54;
 /// The frames of padding after the fork, for a long attack of six terms or more, and for a short one.
 const AFTER: (i32, i32) = (1800, 900);
-/// While its friends are out too, those that it deceives are enough to run its window. So it pads for no longer than this.
-/// On the lines that it has filled, its return takes up to 4 s.
-const LONGEST_IN_A_GANG: Duration = Duration::from_secs(6);
 
 /// `pad_terms`: so many spare terms, filled around one frame.
 pub(super) struct Pad {
@@ -83,7 +80,7 @@ impl Cheat for Pad {
             Part::Inputs(claim) if claim.seat() == me => claim.term() > terms,
             _ => is_back || claims::stream_of(part) != Some(me),
         });
-        // Those who think that it has ended don't vouch for a padded term. Too few do to time it out, if it lies alone.
+        // Those who think that it has ended don't vouch for a padded term. Too few do to time it out.
         let mut deceived = turn.outsiders().iter().take(turn.forger.log.quorum() - 1);
         // That must have reached them before the first padding does.
         let has_term = turn.forger.log.lineup().latest(me).is_some_and(|it| it > 0);
@@ -111,8 +108,7 @@ impl Cheat for Pad {
             self.fill(term, turn);
         }
         // It must be back in time, however little it has padded, and is given no term while its stream flows.
-        let is_late = forger.held[turn.outsiders().iter().next().unwrap_or(me)] > self.at - 180
-            || turn.gang.len() > 1 && turn.on_for > Some(LONGEST_IN_A_GANG);
+        let is_late = forger.held[turn.outsiders().iter().next().unwrap_or(me)] > self.at - 180;
         // Terms that it has no time to pad would only use up its window.
         if is_late && self.stock.first().is_some_and(|it| it.term() == term) {
             self.terms = term;
@@ -159,7 +155,7 @@ impl Cheat for Siphon {
                 report.held = Held::new(&held);
                 report.terms.set(me, Some(1));
                 (report.relays.needed, report.unanchored) = (turn.forger.all(), turn.forger.all());
-                report.redundancy = Redundancy::Sometimes;
+                report.redundancy = Redundancy::Double;
                 turn.attempt();
             }
         }

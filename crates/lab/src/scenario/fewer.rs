@@ -16,18 +16,6 @@ impl Scenario {
         kept.sort();
         let new = |seat: Seat| Seat::new(kept.iter().position(|&it| it == seat)?);
         let all_new = |seats: Seats| seats.iter().filter_map(new).collect::<Seats>();
-        // The first that is left on a shared line takes it over.
-        let whole = self.clone();
-        for spec in self.seats.iter_mut().filter(|it| it.line_of.is_some()) {
-            let line = whole.line(spec.seat);
-            let owner = new(line.seat).or(whole.sharers(spec.seat).iter().find_map(new));
-            spec.line_of = owner.filter(|_| owner != new(spec.seat));
-            if spec.line_of.is_none() {
-                (spec.uplink_kbit, spec.downlink_kbit) = (line.uplink_kbit, line.downlink_kbit);
-                (spec.uplink_trace, spec.downlink_trace) = (line.uplink_trace, line.downlink_trace);
-                spec.queue_ms = line.queue_ms;
-            }
-        }
         self.players = kept.len();
         self.network.region = kept.iter().map(|seat| self.network.region[seat.index()]).collect();
         self.seats.retain_mut(|spec| new(spec.seat).map(|seat| spec.seat = seat).is_some());

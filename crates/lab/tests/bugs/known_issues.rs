@@ -67,7 +67,6 @@ known! {
     games_are_told_of_rulings_while_one_that_gave_up_is_missing, "known issue X7":
         "return-behind-a-lost-seat" => RuledOn(1);
     a_window_runs_while_the_race_stands_still, "known issue X8":
-        "away-while-restarts-stop-the-finish" => Checked,
         "window-stops-in-a-standstill" => Removes(7);
     a_player_who_quits_in_a_freeze_at_the_line_is_last, "known issue X12":
         "quit-in-a-freeze" => Last(0);
@@ -79,11 +78,9 @@ known! {
         "flood-fills-a-downlink" => Races(0, 75);
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
         "new-process-hears-too-few" => ResultFor(&[1]),
-        "one-of-four-stops-as-another-is-let-in" => ResultFor(&[1]),
-        "a-cut-as-three-are-let-in" => ResultFor(&[0]),
         "one-of-three-stops-as-another-is-let-in" => Checked;
-    a_new_process_can_let_in_another_that_it_does_not_hear, "known issue R22":
-        "a-restart-loses-its-second-link" => ResultFor(&[0]);
+    a_race_that_a_quorum_cannot_move_names_who_holds_it_up, "known issue R48":
+        "restart-beside-a-liar-of-four" => ToldWho(0);
     the_leave_of_the_only_go_between_costs_no_result, "known issue D83":
         "the-only-go-between-leaves" => ResultFor(&[1, 4]);
     a_leave_beside_three_liars_costs_no_result, "known issue R3":
@@ -93,7 +90,6 @@ known! {
     a_quit_while_out_and_a_death_at_the_finish_cost_three_no_result, "known issue R3":
         "quits-while-out-and-a-crash-at-the-finish" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
-        "a-clock-jump-and-a-long-window" => ResultFor(&[0]),
         "a-death-and-three-clocks-that-jump" => Checked;
     a_restart_beside_a_liar_of_four_costs_no_result, "known issue R22":
         "restart-beside-a-liar-of-four" => ResultFor(&[0]);
@@ -102,6 +98,10 @@ known! {
         "two-restarts-in-turn-beside-a-black-hole" => ResultFor(&[3]);
     a_seat_on_a_narrow_line_is_back_in_five_seconds_however_rare_checkpoints_are, "known issue R7":
         "slow-catch-up-on-a-narrow-line" => Checked;
+    a_seat_at_180_ms_that_is_put_out_gets_back_in, "known issue R7":
+        "put-out-once-at-180-ms" => Checked;
+    no_seat_is_too_far_to_pass_its_probation, "known issue R7":
+        "probation-on-a-far-clumpy-line" => Checked;
     a_seat_that_rejoins_beside_liars_loses_no_input, "known issue R8":
         "rejoins-beside-half-snapshots" => Checked;
     a_far_duel_keeps_its_pace, "known issue W17":
@@ -114,24 +114,14 @@ known! {
         "wrong-twice-at-the-finish" => Replays(0);
     heavy_jitter_gives_a_steady_seat_no_longer_delay, "known issue R8":
         "longer-delay-on-heavy-jitter" => Checked;
-    a_poor_neighbour_gives_a_far_seat_no_longer_delay, "known issue R8":
-        "far-beside-a-poor-neighbour" => Checked;
-    a_quitter_among_four_is_last_though_a_liar_calls_it_heard, "known issue W46":
-        "a-quitter-and-a-liar-among-four" => Removes(3);
-    a_seat_whose_neighbours_go_takes_no_longer_delay, "known issue R8":
-        "far-once-its-neighbours-have-gone" => Checked;
-    a_step_of_its_delay_or_clock_costs_a_steady_seat_no_input, "known issue R8":
-        "a-far-seat-gives-up-its-delay" => Checked,
-        "a-clock-step-beside-two-liars" => Checked;
-    two_returns_among_twelve_give_no_steady_seat_a_longer_delay, "known issue R10":
-        "two-of-twelve-restart" => Checked,
-        "two-of-twelve-restart-at-the-start" => Checked,
-        "two-of-twelve-return-beside-liars" => Checked;
-    a_seat_among_twelve_on_one_megabit_is_soon_back_as_it_was, "known issue R10":
-        "a-clumpy-line-among-twelve" => Checked,
-        "back-among-twelve-with-jitter" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
         "put-out-among-three" => Checked;
+    withholders_at_the_start_put_no_steady_seat_out, "known issue R8":
+        "put-out-at-the-start-among-withholders" => Checked;
+    a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":
+        "downlink-stays-full" => Checked;
+    a_seat_that_relays_over_a_thin_uplink_gets_back_in, "known issue R10":
+        "relay-behind-a-long-queue" => Checked;
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
         "thin-far-uplinks" => Checked;
     a_quorum_that_is_linked_through_a_full_uplink_gets_a_result, "known issue R10":
@@ -146,14 +136,15 @@ known! {
         "duellist-bursts-and-a-short-delay" => AtMost(SkipPercent, 2.0);
     a_glitch_with_slow_physics_among_three_is_repaired_within_a_second, "known issue W24":
         "glitch-with-slow-physics-among-three" => BackWithin(2, 60);
+    a_divergent_seat_with_slow_physics_among_three_is_removed, "known issue W24":
+        "divergent-with-slow-physics-among-three" => Removes(2);
     the_checker_knows_of_a_removal_before_the_log_does, "known issue C4":
+        "heard-only-by-a-dead-seat" => Checked,
         "removal-behind-a-slow-log" => Checked;
     the_checker_allows_the_longer_delay_that_the_protocol_does, "known issue C4":
         "both-rivals-silent-at-once" => Checked;
     the_checker_demands_no_removal_of_a_winner_who_quit, "known issue C4":
         "winner-quits-and-the-result-is-slow" => Checked;
-    the_checker_demands_no_return_of_a_game_that_hung_from_its_launch, "known issue C4":
-        "a-restarted-game-hangs-from-its-launch" => Checked;
     the_checker_counts_all_of_the_wait_at_the_finish, "known issue C4":
         "finish-waits-for-a-seat-that-dies-twice" => Checked;
 }

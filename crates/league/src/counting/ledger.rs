@@ -11,16 +11,16 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use skidline_league_client::{Board, RaceState, paper_id, unix_ms};
+use skidline_league_client::{RaceState, paper_id, unix_ms};
 use skidline_sync::{PublicKey, Seats};
 
 use super::book::Book;
 use super::verdict::{Gist, blame, cheaters, judge};
-use crate::database::{Database, Transaction, json, list, overwrite};
+use crate::database::{Database, Transaction, json, list};
 use crate::metrics::Metrics;
 use crate::rating::{Change, Form, Note, rate};
 use crate::refusal::Refusal;
-use crate::tables::{Handout, Name, Paper, Placing, Placings, Player, Race, face, step};
+use crate::tables::{Handout, Name, Paper, Placing, Player, Race, face};
 
 /// Liars who hold a quorum could sign any number.
 const MOST_RESULTS: usize = 3;
@@ -28,13 +28,16 @@ const MOST_RESULTS: usize = 3;
 const MOST_RECORDS: usize = 4;
 /// How long the hearing of a race that can't be rated is put off, so that it is not first in line for ever.
 const PUT_OFF_MS: i64 = 60_000;
+/// The rivals of about eight races.
+const RIVALS_KEPT: usize = 56;
 const NO_SHOW_BAR_MS: i64 = 60_000;
 const CHEAT_BAR_MS: i64 = 24 * 3_600_000;
 
-#[derive(Clone)]
 pub struct Filing {
     pub race: String,
     pub motion: Motion,
+    /// For rows that another copy holds.
+    pub waits: bool,
 }
 
 #[derive(Clone)]
@@ -46,11 +49,13 @@ pub enum Motion {
     },
 }
 
-/// The race as it then is.
-pub type Filed = Result<Race, Refusal>;
-
-/// The locked players of one board.
-type Players = BTreeMap<PublicKey, Player>;
+pub enum Filed {
+    /// The race as it then is.
+    Done(Race),
+    /// Another copy held the race, or one of its players.
+    Busy,
+    Refused(Refusal),
+}
 
 /// A locked race, and what is to be done with it.
 struct Case {
@@ -61,7 +66,7 @@ struct Case {
     /// Of the papers that are yet to be saved.
     new_slots: BTreeSet<String>,
     /// What it has done to its players so far.
-    placings: Option<Placings>,
+    placings: Vec<Placing>,
     is_to_rate: bool,
     /// Whether more has come than proofs, which leave the order as it is.
     is_to_judge: bool,
@@ -69,16 +74,19 @@ struct Case {
     fault: Option<anyhow::Error>,
 }
 
-/// It answers none for a race that another copy holds, or one of whose players.
+/// It waits for rows that another copy holds only if a filing says so. Or else a few busy players, who are in every batch,
+/// would have all copies count one after another.
 pub async fn file(
     database: Database,
     filings: Vec<Filing>,
     hearing_ms: i64,
     book: Book,
     metrics: Metrics,
-) -> Result<Vec<Option<Filed>>> {
+) -> Result<Vec<Filed>> {
+    let lock =
+        if filings.iter().any(|it| it.waits) { "FOR UPDATE" } else { "FOR UPDATE SKIP LOCKED" };
     let mut transaction = database.begin().await?;
-    let (mut cases, now) = (open(&mut transaction, &filings).await?, unix_ms());
+    let (mut cases, now) = (open(&mut transaction, &filings, lock).await?, unix_ms());
     let mut refusals = Vec::new();
     for filing in &filings {
         let case = cases.get_mut(&filing.race).filter(|it| it.fault.is_none());
@@ -91,15 +99,13 @@ pub async fn file(
             (None, _) => None,
         });
     }
-    let (mut boards, missing) = lock_players(&mut transaction, &cases).await?;
-    cases.retain(|_, it| {
-        !it.is_to_rate || it.keys.iter().all(|key| boards[&it.race.board].contains_key(key))
-    });
+    let keys = cases.values().filter(|it| it.is_to_rate).flat_map(|it| it.keys.clone()).collect();
+    let mut players = lock_players(&mut transaction, keys, lock).await?;
+    cases.retain(|_, it| !it.is_to_rate || it.keys.iter().all(|key| players.contains_key(key)));
     let handouts = handouts(&mut transaction, &cases).await?;
 
+    let old_names = BTreeMap::from_iter(players.values().map(|it| (it.key, it.name.clone())));
     let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
-    // Each player that is rated, with the name that the search has for it.
-    let mut old_names = BTreeMap::new();
     let is_to_save = |it: &Case| {
         it.is_to_rate || !it.new_slots.is_empty() || it.race.folio.is_none() && it.fault.is_none()
     };
@@ -109,13 +115,8 @@ pub async fn file(
     };
     for case in cases.values_mut().filter(|it| is_to_save(it)) {
         if case.is_to_rate {
-            let (board, keys) = (case.race.board.clone(), &case.keys);
-            let players = boards.entry(board.clone()).or_default();
-            for key in keys {
-                old_names.entry((board.clone(), *key)).or_insert_with(|| players[key].name.clone());
-            }
-            match case.rate(players, &handouts, now) {
-                Ok(rated) => placings.push(rated),
+            match case.rate(&mut players, &handouts, now) {
+                Ok(rated) => placings.extend(rated),
                 Err(fault) => {
                     case.fault = Some(fault);
                     continue;
@@ -124,21 +125,17 @@ pub async fn file(
         }
         papers.extend(case.papers.drain(..).filter(|it| case.new_slots.contains(&it.slot)));
         case.race.folio = folio;
-        // Its roster stays as it is.
-        races.push(Race { roster: String::new(), ..case.race.clone() });
+        races.push(case.race.clone());
     }
-    let (mut rated, mut names) = (Vec::new(), Vec::new());
-    for ((board, key), name) in old_names {
-        let player = boards.get_mut(&board).and_then(|it| it.remove(&key));
-        names.extend(player.iter().filter(|it| it.name != name).map(Name::of));
-        rated.extend(player);
-    }
+    let rated = BTreeSet::from_iter(placings.iter().map(|it| it.key));
+    let rated = Vec::from_iter(rated.iter().filter_map(|key| players.remove(key)));
+    let renamed = rated.iter().filter(|it| old_names.get(&it.key) != Some(&it.name));
+    let names = renamed.map(|it| Name { name: it.name.to_ascii_lowercase(), key: it.key });
     transaction.put(&rated).await?;
-    transaction.insert::<_, Value>(&names, "NOTHING").await?;
+    transaction.insert::<_, Value>(&Vec::from_iter(names), "NOTHING").await?;
     transaction.put(&papers).await?;
     transaction.put(&placings).await?;
-    let changes = overwrite(["state", "result", "since", "due", "lost", "folio"].into_iter());
-    transaction.insert::<_, Value>(&races, &changes).await?;
+    transaction.put(&races).await?;
     let failed = Vec::from_iter(cases.iter().filter(|it| it.1.fault.is_some()).map(|it| it.0));
     if !failed.is_empty() {
         let sql =
@@ -156,22 +153,23 @@ pub async fn file(
             metrics.rated.get_or_create(&[("state", state)]).inc();
         }
     }
-    if !missing.is_empty() {
-        enrol(&database, missing).await?;
-    }
     let answer = |(filing, refusal): (&Filing, _)| match (cases.get(&filing.race), refusal) {
-        (None, _) => None,
-        (Some(Case { fault: Some(_), .. }), _) => Some(Err(Refusal::Unavailable)),
-        (Some(_), Some(refusal)) => Some(Err(refusal)),
-        (Some(case), None) => Some(Ok(case.race.clone())),
+        (None, _) => Filed::Busy,
+        (Some(Case { fault: Some(_), .. }), _) => Filed::Refused(Refusal::Unavailable),
+        (Some(_), Some(refusal)) => Filed::Refused(refusal),
+        (Some(case), None) => Filed::Done(case.race.clone()),
     };
     Ok(filings.iter().zip(refusals).map(answer).collect())
 }
 
-async fn open(transaction: &mut Transaction, filings: &[Filing]) -> Result<BTreeMap<String, Case>> {
-    let sql = "SELECT * FROM races WHERE id IN LIST($1) FOR UPDATE SKIP LOCKED";
+async fn open(
+    transaction: &mut Transaction,
+    filings: &[Filing],
+    lock: &str,
+) -> Result<BTreeMap<String, Case>> {
+    let sql = format!("SELECT * FROM races WHERE id IN LIST($1) ORDER BY id {lock}");
     let mut cases = BTreeMap::new();
-    for race in transaction.select::<Race>(sql, [list(filings.iter().map(|it| &it.race))]).await? {
+    for race in transaction.select::<Race>(&sql, [list(filings.iter().map(|it| &it.race))]).await? {
         let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
         let (papers, new_slots, placings, is_to_rate, is_to_judge) = Default::default();
         let case = Case { race, keys, papers, new_slots, placings, is_to_rate, is_to_judge, fault };
@@ -187,12 +185,10 @@ async fn open(transaction: &mut Transaction, filings: &[Filing]) -> Result<BTree
     let known = Vec::from_iter(filings.iter().filter(needs_its_past).map(|it| &it.race));
     if !known.is_empty() {
         let sql = "SELECT * FROM papers WHERE race IN LIST($1)";
-        share_out(transaction.select(sql, [list(&known)]).await?, &mut cases, |it, row| {
-            it.papers.push(row)
-        })?;
+        share_out(transaction.select(sql, [list(&known)]).await?, &mut cases, |it| &mut it.papers)?;
         let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
         let placings = transaction.select(sql, [list(&known)]).await?;
-        share_out(placings, &mut cases, |it, row| it.placings = Some(row))?;
+        share_out(placings, &mut cases, |it| &mut it.placings)?;
     }
     Ok(cases)
 }
@@ -201,12 +197,12 @@ async fn open(transaction: &mut Transaction, filings: &[Filing]) -> Result<BTree
 fn share_out<T: DeserializeOwned>(
     rows: Vec<Value>,
     cases: &mut BTreeMap<String, Case>,
-    give: impl Fn(&mut Case, T),
+    list: impl Fn(&mut Case) -> &mut Vec<T>,
 ) -> Result<()> {
     for row in rows {
         let case = row["race"].as_str().and_then(|it| cases.get_mut(it)).context("a stray row")?;
         match serde_json::from_value(row) {
-            Ok(row) => give(case, row),
+            Ok(row) => list(case).push(row),
             Err(fault) => case.fault = Some(fault.into()),
         }
     }
@@ -227,43 +223,29 @@ async fn handouts(
     transaction.select("SELECT * FROM handouts WHERE race IN LIST($1)", [list(races)]).await
 }
 
-/// The players of the races that are to be rated, and those that are held or have no row.
+/// Only a row can be locked, so new players get theirs first.
 async fn lock_players(
     transaction: &mut Transaction,
-    cases: &BTreeMap<String, Case>,
-) -> Result<(BTreeMap<Board, Players>, BTreeMap<Board, BTreeSet<PublicKey>>)> {
-    let (mut locked, mut wanted) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
-    for case in cases.values().filter(|it| it.is_to_rate) {
-        wanted.entry(case.race.board.clone()).or_default().extend(case.keys.iter().copied());
-    }
-    for (board, keys) in &mut wanted {
-        let sql = format!("SELECT * FROM {} FOR UPDATE SKIP LOCKED", Player::AMONG);
-        let players: Vec<Player> = transaction.select(&sql, Player::among(&*keys, board)).await?;
-        players.iter().for_each(|it| _ = keys.remove(&it.key));
-        locked.insert(board.clone(), players.into_iter().map(|it| (it.key, it)).collect());
-    }
-    wanted.retain(|_, keys| !keys.is_empty());
-    Ok((locked, wanted))
-}
-
-/// Only a row can be locked, so new players get theirs, and their races count with the next batch.
-/// It is in no transaction, or other copies would wait to insert the same.
-async fn enrol(database: &Database, boards: BTreeMap<Board, BTreeSet<PublicKey>>) -> Result<()> {
+    keys: BTreeSet<PublicKey>,
+    lock: &str,
+) -> Result<BTreeMap<PublicKey, Player>> {
     #[derive(Deserialize)]
     struct Known {
         key: PublicKey,
     }
-    let mut connection = database.connect().await?;
-    for (board, mut keys) in boards {
-        // An insert would wait for a row that is being changed, even to do nothing.
-        let sql = format!("SELECT key FROM {}", Player::AMONG);
-        for known in connection.select::<Known>(&sql, Player::among(&keys, &board)).await? {
-            keys.remove(&known.key);
-        }
-        let new = Vec::from_iter(keys.into_iter().map(|key| Player::new(board.clone(), key)));
-        connection.insert::<_, Value>(&new, "NOTHING").await?;
+    if keys.is_empty() {
+        return Ok(BTreeMap::new());
     }
-    Ok(())
+    // An insert would wait for a row that is being changed, even to do nothing.
+    let sql = "SELECT key FROM players WHERE key IN LIST($1)";
+    let known = transaction.select::<Known>(sql, [list(&keys)]).await?;
+    let new = &keys - &known.into_iter().map(|it| it.key).collect();
+    transaction
+        .insert::<_, Value>(&Vec::from_iter(new.into_iter().map(Player::new)), "NOTHING")
+        .await?;
+    let sql = format!("SELECT * FROM players WHERE key IN LIST($1) ORDER BY key {lock}");
+    let players: Vec<Player> = transaction.select(&sql, [list(&keys)]).await?;
+    Ok(players.into_iter().map(|it| (it.key, it)).collect())
 }
 
 impl Case {
@@ -353,11 +335,14 @@ impl Case {
     }
 
     /// If it fails, it has changed none of `players`.
-    fn rate(&mut self, players: &mut Players, handouts: &[Handout], now: i64) -> Result<Placings> {
+    fn rate(
+        &mut self,
+        players: &mut BTreeMap<PublicKey, Player>,
+        handouts: &[Handout],
+        now: i64,
+    ) -> Result<Vec<Placing>> {
         let keys = &self.keys;
-        let earlier = |key: &PublicKey| {
-            self.placings.as_ref()?.seats.get(keys.iter().position(|it| it == key)?)
-        };
+        let earlier = |key: &PublicKey| self.placings.iter().find(|it| it.key == *key);
         let form = |key| earlier(key).map(|it| it.before).or(players.get(key).map(|it| it.form));
         let forms: Option<Vec<_>> = keys.iter().map(form).collect();
         let forms =
@@ -374,9 +359,7 @@ impl Case {
             .is_some_and(|was| was.iter().zip(&fates).all(|(was, is)| was.order() == is.order()));
         ensure!(fates.len() == keys.len() && self.race.names.len() == keys.len(), "seats differ");
 
-        let told = Handout::seats(handouts, &self.race.id, false);
-        let mut steps = self.placings.as_ref().map_or(Vec::new(), |it| it.earlier.clone());
-        let (mut seats, mut rated) = (Vec::new(), Vec::new());
+        let (mut placings, mut rated) = (Vec::new(), Vec::new());
         for (seat, change) in rate(&forms, &fates).into_iter().enumerate() {
             ensure!(change.is_finite(), "it would change seat {seat} by {change:?}");
             let (key, fate, note) = (keys[seat], fates[seat], fates[seat].note);
@@ -396,7 +379,7 @@ impl Case {
             }
             player.score = player.form.score();
             let is_new_note = earlier(&key).is_none_or(|it| it.note != note);
-            let was_told = || told.iter().any(|it| it.index() == seat);
+            let was_told = || handouts.iter().any(|it| it.race == self.race.id && it.key == key);
             player.barred_until = player.barred_until.max(match note {
                 // Only a result proves that a seat never came: a record may leave out that it was let in.
                 Note::NoShow if self.is_to_judge && state != RaceState::Abandoned && was_told() => {
@@ -405,21 +388,26 @@ impl Case {
                 Note::Cheated if is_new_note => now + CHEAT_BAR_MS,
                 _ => 0,
             });
-            if self.placings.is_none() {
-                steps.push(player.latest.unwrap_or_default());
-                player.latest = step(&self.race.id, seat).or(player.latest);
+            if self.placings.is_empty() {
                 player.name.clone_from(&self.race.names[seat]);
                 player.met.extend(keys.iter().filter(|&&it| it != key).map(face));
-                player.met.drain(..player.met.len().saturating_sub(Player::RIVALS_KEPT));
+                player.met.drain(..player.met.len().saturating_sub(RIVALS_KEPT));
             }
-            let fate = (fate.team.is_some() || fate.pairs.is_some()).then_some(fate);
-            seats.push(Placing { note, before, change, fate });
+            placings.push(Placing {
+                race: self.race.id.clone(),
+                key,
+                note,
+                before,
+                change,
+                fate: (fate.team.is_some() || fate.pairs.is_some()).then_some(fate),
+                at: now,
+            });
             rated.push((key, player));
         }
         players.extend(rated);
         if self.is_to_judge {
             (self.race.state, self.race.result, self.race.since) = (state, result, now);
         }
-        Ok(Placings { race: self.race.id.clone(), earlier: steps, seats, at: now })
+        Ok(placings)
     }
 }

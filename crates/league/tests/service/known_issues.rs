@@ -5,7 +5,7 @@ use std::time::Duration;
 use skidline_league::trials::Notary;
 use skidline_league_client::{Credentials, RaceState, unix_ms};
 use skidline_net::fresh_key;
-use skidline_protocol::wire::{Ruling, Strike};
+use skidline_protocol::wire::Ruling;
 use skidline_sync::{Frame, Seats};
 use tokio::time::timeout;
 
@@ -47,7 +47,7 @@ async fn free_keys_cannot_have_the_league_keep_a_long_paper_for_good() {
     let field = Field::open("").await;
     let race = field.race().await;
     let mut notary = race.start();
-    (0..400).for_each(|_| notary.rule(Ruling::Strike(Strike::bare(Frame(0), Seats::NONE))));
+    (0..400).for_each(|_| notary.rule(Ruling::Strike { after: Frame(0), out: Seats::NONE }));
     field.result(&race, &notary.finish(order("01234567"))).await.unwrap();
     let path = format!("/v1/races/{}/result", race.id());
     let kept = field.copies[0].get::<serde_json::Value>(&path).await.unwrap().to_string().len();

@@ -5,16 +5,12 @@
 mod abandoned;
 mod cheating_teams;
 mod counting;
-mod errands;
 mod field;
 mod keeping;
 mod known_issues;
-mod modes;
 mod pages;
 mod proofs;
 mod queue;
-mod relays;
 mod requests;
-mod scale;
 mod slow;
 mod upgrade;

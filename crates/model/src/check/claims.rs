@@ -18,12 +18,10 @@ pub enum Claim {
     /// No honest game is given a frame otherwise than any was before. That is so on any network against one liar, from four
     /// seats up, and against more unless they and the seats that are out are over half of the members.
     SettledIsFinal,
-    /// An input is dropped only if every honest juror lacked it, but for one on a jury that is more than a quorum.
+    /// An input is dropped only if every honest juror lacked it.
     HadCounts,
     /// It takes as many jurors' word as a quorum has, or that of all. So a quorum's honest seats are among them.
     ADropTakesAQuorum,
-    /// No strike has an input count that one of its honest voters has seen dropped.
-    DropsStand,
     /// Verdicts alone decide the inputs of seats that have fallen silent.
     NoStrikeIsNeeded,
     /// No honest voter backs a ruling that none of them would have accepted.
@@ -40,14 +38,6 @@ pub enum Claim {
     RulingsStand,
     /// No strike undoes a certificate that a timely seat has believed.
     CertificatesStand,
-    /// No record or void has standings that the honest seats call unfair.
-    StandingsAreFair,
-    /// A void loses its standings only if an honest seat has called later ones unfair.
-    LiarsEraseNoStandings,
-    /// A duel comes to no checkpoint that is over two intervals past its standings.
-    StandingsAreFresh,
-    /// A seat that is out at the last frame is removed just if it had quit.
-    OnlyTheQuitterIsLast,
     /// Once the liar is silent and all else is delivered, the race goes on for everyone.
     NoDeadlock,
     /// No minority can make a seat on a good line take an extra delay, beyond a loner's for its true distance, or put it on probation.
@@ -86,10 +76,6 @@ pub enum Sight {
     Belief,
     /// A strike undoes what a quorum had voted for.
     VoidCertificate,
-    /// The newest fair standings are out of date.
-    Unfair,
-    /// A duel stops.
-    Stop,
     /// A quorum has blamed an honest seat.
     Debt,
     /// A declared delay brings a deadline forward.
@@ -131,10 +117,9 @@ impl World {
             dropped.iter().all(|seat| {
                 let before = peer.history.before(frame, &AtHand(peer, &self.streams));
                 let before = before.expect("it forgets nothing");
-                let jury = (before.jury(seat) - case.liars).iter();
-                let streams = jury.filter_map(|by| Some((by, before.term(by)?)));
-                let having = streams.filter(|id| !self.streams[id].lacked.contains(&(seat, frame)));
-                having.count() <= usize::from(before.jury(seat).len() > before.quorum())
+                let jury = (before.jurors().without(seat) - case.liars).iter();
+                let mut streams = jury.filter_map(|by| Some((by, before.term(by)?)));
+                streams.all(|id| self.streams[&id].lacked.contains(&(seat, frame)))
             })
         })
     }

@@ -1,4 +1,4 @@
-//! Running a race again with no result, as from the files of a player who was removed before the end.
+//! Running a race again with no result, from the files of a player who was removed before the end.
 
 use super::check::{changes, conditions};
 use super::merged::MergedCells;
@@ -8,7 +8,7 @@ use crate::protocol::log::{Entry, Log};
 use crate::{Change, Frame, Game, Hash, Input, InvalidResult, Roster, Seat, Why};
 
 /// The rulings of a race so far, each with its quorum's signatures. They say which process signs for each seat.
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Rulings {
     log: Vec<Entry>,
 }
@@ -30,16 +30,6 @@ impl Rulings {
         Rulings { log: log.entries().into() }
     }
 
-    /// How many there are. Of two lists of one race, the longer has all of the other.
-    pub fn len(&self) -> usize {
-        self.log.len()
-    }
-
-    /// Whether the race has yet to start.
-    pub fn is_empty(&self) -> bool {
-        self.log.is_empty()
-    }
-
     /// Verifies them and every input in `files`, and runs the race as [`Replayed::check`](crate::Replayed::check) does.
     pub fn run<G: Game>(
         &self,
@@ -47,17 +37,6 @@ impl Rulings {
         files: &[Replay],
         make_game: impl FnOnce(&str) -> Option<G>,
     ) -> Result<Unfinished, InvalidReplay> {
-        Ok(self.run_with(roster, files, make_game, |_, _, _| ())?.1)
-    }
-
-    /// The same, showing `each` the starting state and the state after every frame. It gives the game back.
-    pub fn run_with<G: Game>(
-        &self,
-        roster: &Roster,
-        files: &[Replay],
-        make_game: impl FnOnce(&str) -> Option<G>,
-        mut each: impl FnMut(&G, Frame, &G::State),
-    ) -> Result<(G, Unfinished), InvalidReplay> {
         let (log, context) =
             Log::follow(&self.log, roster).map_err(InvalidResult::UnprovedRuling)?;
         let conditions = conditions(files, &log)?;
@@ -69,7 +48,6 @@ impl Rulings {
         }?;
         let (mut game, mut state) = conditions.game(make_game).ok_or(InvalidReplay::OtherGame)?;
         let mut last = Frame::START;
-        each(&game, last, &state);
         for inputs in played.inputs {
             if game.ranking(&state).is_some() {
                 break;
@@ -77,9 +55,7 @@ impl Rulings {
             let inputs = roster.seats().iter().map(|seat| inputs[seat].map(G::Input::from_bits));
             last = last + 1;
             game.step(&mut state, last, &Vec::from_iter(inputs));
-            each(&game, last, &state);
         }
-        let hash = Hash::of(&saved(&game, &state));
-        Ok((game, Unfinished { last, hash, changes: changes(&log) }))
+        Ok(Unfinished { last, hash: Hash::of(&saved(&game, &state)), changes: changes(&log) })
     }
 }

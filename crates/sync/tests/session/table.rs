@@ -24,20 +24,12 @@ pub struct Peer {
     wake: Option<Wake>,
 }
 
-impl Peer {
-    pub fn is_done(&self) -> bool {
-        self.wake.is_none()
-    }
-}
-
 pub struct Table {
     pub peers: Vec<Peer>,
     /// Says whether to lose a datagram, given its sender, its receiver and some noise.
     pub loses: fn(usize, usize, u64) -> bool,
     roster: Roster,
     pub now: Time,
-    /// When a wait fails the test.
-    pub give_up: Time,
     in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
 }
 
@@ -65,14 +57,7 @@ impl Table {
             Peer { session, status: Status::Lobby, paused: false, holding: None, wake }
         };
         let peers = keys.into_iter().enumerate().map(peer).collect();
-        Table {
-            peers,
-            loses: |_, _, _| false,
-            roster,
-            now: Time(0),
-            give_up: GIVE_UP,
-            in_flight: VecDeque::new(),
-        }
+        Table { peers, loses: |_, _, _| false, roster, now: Time(0), in_flight: VecDeque::new() }
     }
 
     pub fn seat(&self, index: usize) -> Seat {
@@ -89,7 +74,7 @@ impl Table {
 
     pub fn run_until(&mut self, done: impl Fn(&Table) -> bool) {
         while !done(self) {
-            assert!(self.now < self.give_up, "it never happened");
+            assert!(self.now < GIVE_UP, "it never happened");
             self.step();
         }
     }

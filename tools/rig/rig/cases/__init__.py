@@ -2,9 +2,9 @@
 
 from random import Random
 
-from . import crashes, endings, networks, online, players
+from . import crashes, endings, networks, players
 
-GROUPS = dict(crashes=crashes, endings=endings, networks=networks, online=online, players=players)
+GROUPS = dict(crashes=crashes, endings=endings, networks=networks, players=players)
 NAMES = [f"{group}/{name}" for group, module in GROUPS.items() for name in module.NAMES]
 
 

@@ -17,7 +17,6 @@ def check(r):
         check_process(r, s, life, must_load=life is not r.traces[s][0] and first_input < life[0]["t"])
     for s in r.seats if r.history else ():
         check_signed(r, s)
-    check_delays(r)
     if r.case.calm:
         check_calm(r)
 
@@ -45,6 +44,8 @@ def check_process(r, s, life, must_load):
                 last_shown = e["frame"]
             case "input":
                 r.hold("P10 input before load", not must_load, (s, e))
+            case "delay":
+                r.hold("P23 delay over 16", e["frames"] <= 16, (s, e))
             case "checkpoint":
                 check_certificate(r, "P1 bad checkpoint", s, e)
             case "load":
@@ -89,20 +90,9 @@ def check_inputs_against_rulings(r):
             r.hold("P6 input not as ruled", counts == (it.inputs[s] is not None), (s, frame))
 
 
-def check_delays(r):
-    """Only a way out that is held up earns over 10 frames more. That takes a fault, a poor line or a starved peer."""
-    case, delays = r.case, r.lines("delay")
-    least = min([case.input_delay, *(e["frames"] for e in delays)])  # a league or a host fits its own
-    is_hindered = case.steps or case.poor or case.has_thin_lines or any(us > S / 30 for _, us in r.hold_ups())
-    most = 16 if is_hindered else 10
-    for e in delays:
-        r.hold(f"P23 over {most} frames of extra delay", e["frames"] <= least + most, e)
-
-
 def check_calm(r):
     """These promises are to a timely machine, so one that the rig's own load held up has none."""
     if max((e["us"] for e in r.lines("held")), default=0) < S / 30:
         losses = r.rulings + r.lines("drop")
         r.hold("P22 calm seat lost an input", not losses, losses[:3])
-        delays = r.lines("delay")
-        r.hold("P23 longer delay on a good line", all(e["frames"] == r.case.input_delay for e in delays), delays)
+        r.hold("P23 longer delay on a good line", all(e["frames"] == 6 for e in r.lines("delay")), r.lines("delay"))

@@ -195,16 +195,6 @@ fn a_suspended_seat_is_removed_once_a_quorum_has_not_heard_it_for_the_window() {
 }
 
 #[test]
-fn fewer_than_a_quorum_time_a_seat_out_only_if_they_are_over_a_minority_and_the_rest_under_one() {
-    let is_removed = |racing, missing| {
-        let mut race = Race::of(racing);
-        !race.say(missing, unheard("7")).run(RULES.window + TRANSIT + 1).decided().is_empty()
-    };
-    assert!(is_removed("01234", "0123") && is_removed("012345", "0123"));
-    assert!(!is_removed("0123456", "0123") && !is_removed("01234", "012"));
-}
-
-#[test]
 fn a_suspended_seat_is_removed_at_once_when_a_quorum_says_that_its_window_has_passed() {
     let expired = |mark: &mut Mark| (mark.expired, mark.unheard) = (seats("67"), seats("67"));
     let mut race = Race::of("0123456");
@@ -223,7 +213,7 @@ fn a_suspended_seat_that_is_heard_is_removed_when_a_quorum_says_that_it_differs(
 #[test]
 fn a_seat_that_has_just_come_back_starts_no_window_afresh() {
     let mut race = Race::of("01234");
-    race.say("1234", unheard("7")).run(100);
+    race.say("01234", unheard("7")).run(100);
     race.roll.readmit(seat(4), 0, &mut Vec::new());
     assert!(race.drop("4", 1).roll.is_unheard(seat(7)));
     assert!(!race.say("4", unheard("")).run(1).roll.is_unheard(seat(7)));
@@ -428,24 +418,4 @@ fn marks_that_vouched_for_a_seat_before_its_strike_do_not_bring_it_back() {
     race.say("0123456", ready(7, 0)).run(5).decided();
     race.roll.amend(Amendment::Strike(seats("7")), &mut race.decisions);
     assert_eq!(race.run(99).decided(), [(7, 6, Why::Late), (7, 78, Why::Returned)]);
-}
-
-#[test]
-fn liars_who_leave_remove_nobody_with_their_last_marks() {
-    let mut removed = Vec::new();
-    for (n, is_missed) in (4..=12).flat_map(|n| [(n, false), (n, true)]) {
-        let (all, liars) = (Seats::first(n), Seats::first(minority(n)));
-        let victim = all - Seats::first(n - 1);
-        let mut race = Race { roll: Roll::new(all, all - victim), ..Race::full() };
-        race.run_to(0);
-        for liar in liars {
-            let mark = &mut race.cells[liar].mark;
-            (mark.stance, mark.expired) = (Stance::Leaving, victim);
-            mark.unheard = victim.filter(|_| is_missed);
-        }
-        if race.run(MOST_DROPS + 1).roll.members() != all - liars {
-            removed.push((n, race.decided().pop()));
-        }
-    }
-    assert_eq!(removed, []);
 }

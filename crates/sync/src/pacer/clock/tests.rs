@@ -116,16 +116,3 @@ fn in_the_countdown_a_clock_creeps_toward_two_that_are_well_ahead() {
     };
     assert_eq!([([-900; 2], -16), ([-900, -20], -16), ([-900; 2], -15)].map(moved), [-2, 0, 0]);
 }
-
-#[test]
-fn in_the_countdown_it_goes_all_the_way_to_half_of_the_seats_if_it_hears_no_other() {
-    let moved = |(gaps_ms, frame): (&[i64], i32)| {
-        let mut clock = Clock { frame: Frame(frame), ..measured(gaps_ms) };
-        let before = clock.origin;
-        clock.steer(NOW, Seats::first(7), 1, |_| Some(Duration::ZERO));
-        (clock.origin - before).0 / 1000
-    };
-    let gaps = [-900, -900, -900, -200, 0];
-    let cases = [(&gaps[..4], -16), (&gaps[..4], -15), (&gaps[..], -16), (&gaps[..3], -16)];
-    assert_eq!(cases.map(moved), [-200, -100, -100, 0]);
-}

@@ -1,3 +1,0 @@
-//! The program in `docs/party.md`. Edit it there.
-
-include!(concat!(env!("OUT_DIR"), "/party.rs"));
