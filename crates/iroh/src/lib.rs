@@ -10,6 +10,7 @@
 mod links;
 mod mesh;
 mod node;
+mod path_guard;
 mod quic;
 mod tunnel;
 mod worker;

@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::{sleep, timeout};
 
+use crate::path_guard::PathGuard;
 use crate::quic;
 use crate::tunnel::{self, Mending};
 use crate::worker::Worker;
@@ -107,6 +108,7 @@ impl Node {
             .secret_key(iroh::SecretKey::from_bytes(&key.expose_seed()))
             .alpns(vec![RACE_ALPN.into(), LOBBY_ALPN.into()])
             .transport_config(quic::config())
+            .hooks(PathGuard)
             .relay_mode(relay.mode());
         let mending = Arc::<Mending>::default();
         if !matches!(relay, Relay::None) {
@@ -161,6 +163,8 @@ impl Node {
 
     /// For a game's own lobby: connects to another node, which gets the other end from
     /// [`guests`](Node::guests).
+    ///
+    /// Under heavy loss this node may itself close the connection as it opens. Visit again then.
     pub fn visit(
         &self,
         host: EndpointAddr,
