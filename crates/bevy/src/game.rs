@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bevy_ecs::prelude::*;
 use skidline_sync::{Details, Event, Frame, Game, Input, Seat, Seats};
 
-use crate::simulation::{Scoreboard, SharedSimulation};
+use crate::constants::Constants;
+use crate::scoreboard::Scoreboard;
+use crate::simulation::SharedSimulation;
 use crate::snapshot::Snapshot;
 
 /// An [`Input`] that a resource can hold. Its default should mean "hands off".
@@ -35,6 +37,8 @@ pub struct SessionEvent<I: RollbackInput>(pub Event<I>);
 /// The game that an app describes. Give it to a session, to `check_determinism`, or to a replay.
 pub struct RollbackGame<I: RollbackInput> {
     simulation: SharedSimulation,
+    /// No other game has the same `Arc`.
+    pub(crate) constants: Arc<Constants>,
     seats: Seats,
     rules: String,
     build: String,
@@ -53,7 +57,7 @@ impl<I: RollbackInput> News<I> {
     pub fn announce(self, world: &mut World) {
         match self {
             News::Event(event) => drop(world.write_message(SessionEvent(event))),
-            News::Settled(state) => state.announcements.iter().for_each(|write| write(world)),
+            News::Settled(state) => state.announcements.iter().for_each(|it| (it.write)(world)),
         }
     }
 }
@@ -64,12 +68,27 @@ impl<I: RollbackInput> RollbackGame<I> {
         let simulation = world.get_resource_or_init::<SharedSimulation>().clone();
         simulation.lock().adopt_schedules(world);
         let (seats, (rules, build)) = (Seats::first(seats), Default::default());
-        RollbackGame { simulation, seats, rules, build, announced: Frame::START, news: Vec::new() }
+        let constants = Arc::<Constants>::default();
+        constants.set(Players(seats));
+        RollbackGame {
+            simulation,
+            constants,
+            seats,
+            rules,
+            build,
+            announced: Frame::START,
+            news: Vec::new(),
+        }
     }
 
-    /// Gives the rollback schedules a resource that never changes, such as the choice of a level.
-    pub fn with_constant(self, resource: impl Resource) -> Self {
-        self.simulation.lock().world.insert_resource(resource);
+    /// Gives this game's rollback schedules a resource that never changes, such as the choice of a level.
+    pub fn with_constant<R: Resource>(self, resource: R) -> Self {
+        let is_state = self.simulation.lock().is_registered::<R>();
+        assert!(
+            !is_state,
+            "a registered resource can't be a constant: give it its first value in RollbackStartup"
+        );
+        self.constants.set(resource);
         self
     }
 
@@ -105,20 +124,28 @@ impl<I: RollbackInput> Game for RollbackGame<I> {
     }
 
     fn start(&mut self) -> Arc<Snapshot> {
-        let mut simulation = self.simulation.lock();
-        simulation.world.insert_resource(Players(self.seats));
-        simulation.start()
+        self.simulation.lock().start(&self.constants)
     }
 
     fn step(&mut self, state: &mut Arc<Snapshot>, frame: Frame, inputs: &[Option<I>]) {
         assert_eq!(inputs.len(), self.seats.len(), "the roster and the game differ in seats");
-        let mut simulation = self.simulation.lock();
-        simulation.world.insert_resource(PlayerInputs(inputs.to_vec()));
-        *state = simulation.step(state, frame);
+        let inputs = PlayerInputs(inputs.to_vec());
+        *state = self.simulation.lock().step(&self.constants, state, frame, inputs);
     }
 
     fn save(&self, state: &Arc<Snapshot>, out: &mut Vec<u8>) {
         state.save(out);
+    }
+
+    fn save_for(&self, protocol: u32, state: &Arc<Snapshot>, out: &mut Vec<u8>) {
+        match protocol {
+            ..=4 => state.save_with(scoreboard(state).of_eight_seats(), out),
+            _ => state.save(out),
+        }
+    }
+
+    fn save_effects(&self, state: &Arc<Snapshot>, out: &mut Vec<u8>) {
+        state.announcements.iter().for_each(|it| it.save(out));
     }
 
     fn load(&self, bytes: &[u8]) -> Option<Arc<Snapshot>> {

@@ -1,12 +1,15 @@
 #![doc = include_str!("../README.md")]
 #![deny(missing_docs)]
 
+mod constants;
 mod game;
 mod observers;
 mod register;
+mod scoreboard;
 mod session;
 mod simulation;
 mod snapshot;
+mod vacate;
 
 use std::marker::PhantomData;
 
@@ -15,8 +18,9 @@ use bevy_ecs::prelude::*;
 
 pub use game::{PlayerInputs, Players, RollbackGame, RollbackInput, SessionEvent};
 pub use register::RollbackApp;
+pub use scoreboard::Scoreboard;
 pub use session::{LocalInput, ReadInputs, Session};
-pub use simulation::{RollbackFrame, RollbackSchedule, RollbackStartup, Scoreboard};
+pub use simulation::{RollbackFrame, RollbackSchedule, RollbackStartup};
 pub use snapshot::{RollbackId, Saved, Snapshot};
 
 /// Refreshes the [`Session`] resource, if there is one, once in each update of the app, and leaves its race

@@ -1,13 +1,29 @@
-//! Observers belong to one world. This finds those that an app has put in the wrong one.
+//! Keeps the rollback world's observers to what the game does, and finds those that an app has put in the wrong world.
 
 use std::any::TypeId;
 use std::collections::BTreeSet;
 
+use bevy_ecs::entity_disabling::Disabled;
 use bevy_ecs::prelude::*;
 
-/// Marks an observer of the rollback world, which stays from one race to the next.
-#[derive(Component)]
-pub struct Lasting;
+use crate::vacate::{Lasting, init_lasting};
+
+/// Set except while a rollback schedule runs: restoring a state spawns and despawns too.
+#[derive(Resource, Default)]
+pub struct Muted(pub bool);
+
+/// Makes every later observer of `world` heed [`Muted`], also those that rollback systems add.
+pub fn let_be_muted(world: &mut World) {
+    let mute = |new: On<Add, Observer>, mut all: Query<&mut Observer, Allow<Disabled>>| {
+        let mut observer = all.get_mut(new.entity).expect("it was just added");
+        // Bevy sets up its conditions by a command, which has yet to run.
+        let taken = std::mem::replace(&mut *observer, Observer::new(|_: On<Add>| {}));
+        *observer = taken.run_if(|muted: Res<Muted>| !muted.0);
+    };
+    init_lasting::<Muted>(world);
+    world.resource_mut::<Muted>().0 = true;
+    world.add_observer(mute).insert(Lasting);
+}
 
 /// The events that the app observes, and that the rollback world has not been seen to trigger.
 #[derive(Default)]

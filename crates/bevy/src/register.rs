@@ -4,9 +4,9 @@ use bevy_app::App;
 use bevy_ecs::observer::IntoObserver;
 use bevy_ecs::prelude::*;
 
-use crate::observers::Lasting;
 use crate::simulation::SharedSimulation;
 use crate::snapshot::Saved;
+use crate::vacate::Lasting;
 
 /// Registers the types of a game. Every peer must register the same ones, in the same order, before
 /// it makes its first [`RollbackGame`](crate::RollbackGame).
@@ -23,7 +23,8 @@ pub trait RollbackApp {
     fn rollback_message<M: Message + Clone>(&mut self) -> &mut Self;
 
     /// Adds an observer to the world of the rollback schedules, for the events that their systems trigger.
-    /// It is part of the game, and runs on guesses and again as they do.
+    /// It is part of the game, and runs on guesses and again as they do. It never runs for what a
+    /// rollback spawns or removes.
     fn rollback_observer<M>(&mut self, observer: impl IntoObserver<M>) -> &mut Self;
 }
 

@@ -1,13 +1,14 @@
 //! The system that advances a race at each refresh, and shows its state in the app's world.
 
 use std::ops::{Deref, DerefMut};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bevy_app::AppExit;
 use bevy_ecs::prelude::*;
 use bevy_ecs::schedule::ScheduleLabel;
 use skidline_net::Player;
 
+use crate::constants::Constants;
 use crate::snapshot::despawn_all_but;
 use crate::{RollbackGame, RollbackInput, Snapshot};
 
@@ -43,17 +44,19 @@ impl<I: RollbackInput> DerefMut for Session<I> {
 pub fn refresh<I: RollbackInput>(
     world: &mut World,
     mut shown: Local<Option<Arc<Snapshot>>>,
+    mut shown_game: Local<Weak<Constants>>,
 ) -> Result {
     if world.contains_resource::<Session<I>>() {
         world.run_schedule(ReadInputs);
     }
     let input = world.resource::<LocalInput<I>>().0;
-    let Some(mut session) = world.get_resource_mut::<Session<I>>() else {
-        if shown.take().is_some() {
-            despawn_all_but(&[], world);
-        }
-        return Ok(());
-    };
+    let session = world.get_resource::<Session<I>>();
+    let game = session.map_or_else(Weak::new, |it| Arc::downgrade(&it.game().constants));
+    if !game.ptr_eq(&shown_game) && shown.take().is_some() {
+        despawn_all_but(&[], world);
+    }
+    *shown_game = game;
+    let Some(mut session) = world.get_resource_mut::<Session<I>>() else { return Ok(()) };
     let state = session.refresh(input)?.state.clone();
     if session.has_left() {
         if shown.take().is_some() {

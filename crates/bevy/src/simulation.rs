@@ -6,19 +6,22 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
+use bevy_ecs::entity_disabling::DefaultQueryFilters;
 use bevy_ecs::lifecycle::HookContext;
 use bevy_ecs::prelude::*;
-use bevy_ecs::resource::IsResource;
 use bevy_ecs::schedule::{LogLevel, ScheduleBuildSettings, ScheduleLabel, SingleThreadedExecutor};
 use bevy_ecs::world::DeferredWorld;
 use bevy_time::Time;
-use serde::{Deserialize, Serialize};
-use skidline_sync::{Details, FRAMES_PER_SECOND, Frame, MAX_SEATS, Seat};
+use skidline_sync::{FRAMES_PER_SECOND, Frame};
 
-use crate::observers::{AppObservers, Lasting};
-use crate::snapshot::{Announcement, Kind, RollbackId, Saved, Snapshot};
+use crate::constants::Constants;
+use crate::observers::{self, AppObservers, Muted};
+use crate::scoreboard::Scoreboard;
+use crate::snapshot::{Announcement, InState, Kind, RollbackId, Saved, Snapshot};
+use crate::vacate::{init_lasting, vacate};
 
-/// Makes the state before frame 0, in an empty world. A process that rejoins runs it too.
+/// Makes the state before frame 0, in an empty world. A process that rejoins runs it too,
+/// and so does a game that goes on after another game of the app has run.
 ///
 /// What it makes that isn't registered, such as a level, stays for the race and must not change.
 #[derive(ScheduleLabel, Clone, Debug, PartialEq, Eq, Hash)]
@@ -31,21 +34,6 @@ pub struct RollbackSchedule;
 /// In the rollback schedules, the frame being simulated. `Res<Time>` follows from it.
 #[derive(Resource, Clone, Copy, Debug)]
 pub struct RollbackFrame(pub Frame);
-
-/// How the race stands, as the rollback schedule writes it. It is always part of the state.
-#[derive(Resource, Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Scoreboard {
-    /// Every seat once, leader first. It may be empty until the race is over. Anything else is never
-    /// signed: the plugin's system fails with a [`BadRanking`](skidline_sync::BadRanking).
-    pub standings: Vec<Seat>,
-    /// By seat, the frame in which it crossed the line. It keeps its place if it drops out later.
-    pub finished_at: [Option<Frame>; MAX_SEATS],
-    /// Draws, teams and a payload for the result. They are read once the race is over.
-    /// Set the teams in [`RollbackStartup`], and never change them.
-    pub details: Details,
-    /// Ends the race, with the standings as its result.
-    pub over: bool,
-}
 
 /// Stands for an id until the hook has given one.
 const UNNAMED: RollbackId = RollbackId { born: Frame(i32::MIN), nth: 0 };
@@ -62,7 +50,7 @@ fn name(mut world: DeferredWorld, added: HookContext) {
     }
 }
 
-/// A schedule is bound to the first world that it runs in, so an app has one for all its races.
+/// A schedule is bound to the first world that it runs in, so an app has one world, and its games take turns in it.
 #[derive(Resource, Clone, Default)]
 pub struct SharedSimulation(Arc<Mutex<Simulation>>);
 
@@ -77,9 +65,13 @@ pub struct Simulation {
     registered: BTreeSet<TypeId>,
     kinds: Vec<Kind>,
     messages: Vec<fn(&mut World) -> Option<Announcement>>,
+    schedules: Schedules,
+    /// Those of the game whose turn it is.
+    constants: Arc<Constants>,
     /// The state that the world is in. Most frames follow on from it, and need no restoring.
     holds: Weak<Snapshot>,
-    newest_first: bool,
+    /// How many loaded states have been stepped since the last start.
+    loads: u32,
     app_observers: AppObservers,
 }
 
@@ -87,15 +79,18 @@ impl Default for Simulation {
     fn default() -> Simulation {
         let mut world = World::new();
         world.register_component_hooks::<RollbackId>().on_add(name);
-        world.add_schedule(Schedule::new(RollbackStartup));
-        world.add_schedule(Schedule::new(RollbackSchedule));
+        world.register_required_components::<RollbackId, InState>();
+        init_lasting::<DefaultQueryFilters>(&mut world);
+        observers::let_be_muted(&mut world);
         Simulation {
             world,
             registered: BTreeSet::from([TypeId::of::<Scoreboard>()]),
             kinds: vec![Kind::resource::<Scoreboard>()],
             messages: Vec::new(),
+            schedules: Schedules::new(),
+            constants: Arc::default(),
             holds: Weak::new(),
-            newest_first: false,
+            loads: 0,
             app_observers: AppObservers::default(),
         }
     }
@@ -116,13 +111,15 @@ impl Simulation {
     }
 
     pub fn register_message<M: Message + Clone>(&mut self) {
-        self.world.init_resource::<Messages<M>>();
+        init_lasting::<Messages<M>>(&mut self.world);
         self.messages.push(|world| {
             let written = Vec::from_iter(world.resource_mut::<Messages<M>>().drain());
-            (!written.is_empty()).then(|| {
-                Box::new(move |app: &mut World| _ = app.write_message_batch(written.clone())) as _
-            })
+            (!written.is_empty()).then(|| Announcement::of(written))
         });
+    }
+
+    pub fn is_registered<T: 'static>(&self) -> bool {
+        self.registered.contains(&TypeId::of::<T>())
     }
 
     /// Moves the rollback schedules here from the app's world, unless an earlier race has.
@@ -137,33 +134,58 @@ impl Simulation {
             let settings = schedule.get_build_settings();
             let ambiguity_detection = LogLevel::Error;
             schedule.set_build_settings(ScheduleBuildSettings { ambiguity_detection, ..settings });
-            let earlier = self.world.resource_mut::<Schedules>().insert(schedule);
+            let earlier = self.schedules.insert(schedule);
             let late = earlier.is_some_and(|earlier| earlier.systems_len() > 0);
             assert!(!late, "a system was added to {label:?} after the first game was made");
         }
     }
 
-    pub fn start(&mut self) -> Arc<Snapshot> {
-        let mut all =
-            self.world.query_filtered::<Entity, (Without<IsResource>, Without<Lasting>)>();
-        for entity in Vec::from_iter(all.iter(&self.world)) {
-            let _ = self.world.try_despawn(entity);
-        }
-        self.kinds.iter().for_each(|kind| (kind.clear)(&mut self.world));
+    pub fn start(&mut self, constants: &Arc<Constants>) -> Arc<Snapshot> {
+        self.loads = 0;
+        self.set_up(constants)
+    }
+
+    /// Makes the world what it would be in a process that has run no other race.
+    fn set_up(&mut self, constants: &Arc<Constants>) -> Arc<Snapshot> {
+        let last = std::mem::replace(&mut self.constants, constants.clone());
+        vacate(&mut self.world, &last);
+        self.forget_removals();
+        self.world.init_resource::<Schedules>();
         self.world.init_resource::<Scoreboard>();
+        constants.lend(&mut self.world);
         self.run(RollbackStartup, Frame::START)
     }
 
-    pub fn step(&mut self, state: &Arc<Snapshot>, frame: Frame) -> Arc<Snapshot> {
+    pub fn step(
+        &mut self,
+        constants: &Arc<Constants>,
+        state: &Arc<Snapshot>,
+        frame: Frame,
+        inputs: impl Resource,
+    ) -> Arc<Snapshot> {
+        // `check_determinism` loads on every frame. A new world at the second load lets it find a level
+        // that is made in frame 0, which a process that rejoins would lack.
+        if !Arc::ptr_eq(&self.constants, constants) || state.loaded && self.loads == 1 {
+            self.set_up(constants);
+        }
         if state.loaded {
-            // `check_determinism` loads on every frame. New entities, in the other order than last
-            // time, let it find an unregistered component or a query whose order matters.
-            state.rebuild(&mut self.world, self.newest_first);
-            self.newest_first ^= true;
+            // New entities, in the other order than last time, let it find an unregistered component
+            // or a query whose order matters.
+            state.rebuild(&mut self.world, self.loads % 2 == 1);
+            self.loads += 1;
+            self.forget_removals();
         } else if !std::ptr::eq(self.holds.as_ptr(), &**state) {
             state.restore(&mut self.world);
+            self.forget_removals();
         }
+        self.world.insert_resource(inputs);
         self.run(RollbackSchedule, frame)
+    }
+
+    /// Empties both buffers of `RemovedComponents`.
+    fn forget_removals(&mut self) {
+        self.world.clear_trackers();
+        self.world.clear_trackers();
     }
 
     pub fn load(&self, bytes: &[u8]) -> Option<Snapshot> {
@@ -172,6 +194,8 @@ impl Simulation {
 
     fn run(&mut self, schedule: impl ScheduleLabel, frame: Frame) -> Arc<Snapshot> {
         let world = &mut self.world;
+        // What the plugin did to the world is no part of the game, whatever hooks have written of it.
+        self.messages.iter().for_each(|drain| drop(drain(world)));
         let (mut time, delta) =
             (<Time>::default(), Duration::from_secs(1) / FRAMES_PER_SECOND as u32);
         time.advance_by(delta * frame.0.max(0) as u32);
@@ -179,7 +203,9 @@ impl Simulation {
         world.insert_resource(time);
         world.insert_resource(RollbackFrame(frame));
         world.insert_resource(NextId(RollbackId { born: frame, nth: 0 }));
-        world.run_schedule(schedule);
+        world.resource_mut::<Muted>().0 = false;
+        self.schedules.entry(schedule).run(world);
+        world.resource_mut::<Muted>().0 = true;
         self.app_observers.check(world);
         world.clear_trackers();
         let mut state = Snapshot::capture(world, &self.kinds);

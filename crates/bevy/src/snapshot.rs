@@ -10,14 +10,21 @@ use skidline_sync::Frame;
 
 /// An entity's name on every peer, in both worlds and through rollbacks, as an `Entity` is not.
 ///
-/// An entity gets one with its first registered component. They sort oldest first.
+/// An entity gets one with its first registered component. They sort oldest first. A clone of an
+/// entity does not get its id.
 #[derive(
     Component, Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
+#[component(clone_behavior = Ignore)]
 pub struct RollbackId {
     pub(crate) born: Frame,
     pub(crate) nth: u32,
 }
+
+/// Marks an entity of the state, or its copy. An id won't do, since the app can put one on any entity.
+#[derive(Component, Default)]
+#[component(clone_behavior = Ignore)]
+pub struct InState;
 
 /// What can be part of the state: it is copied for rollbacks, and encoded to be hashed and sent.
 pub trait Saved: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
@@ -87,8 +94,6 @@ fn decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 pub struct Kind {
     capture: fn(&mut World) -> Box<dyn Part>,
     load: fn(&mut &[u8]) -> Option<Box<dyn Part>>,
-    /// Takes it out of a world, where despawning every entity would not.
-    pub clear: fn(&mut World),
 }
 
 impl Kind {
@@ -99,7 +104,6 @@ impl Kind {
                 Box::new(ComponentPart(all.iter(world).map(|(&id, it)| (id, it.clone())).collect()))
             },
             load: |bytes| Some(Box::new(decode::<ComponentPart<C>>(bytes)?)),
-            clear: |_| {},
         }
     }
 
@@ -107,13 +111,31 @@ impl Kind {
         Kind {
             capture: |world| Box::new(ResourcePart(world.get_resource::<R>().cloned())),
             load: |bytes| Some(Box::new(decode::<ResourcePart<R>>(bytes)?)),
-            clear: |world| drop(world.remove_resource::<R>()),
         }
     }
 }
 
-/// Writes the messages of one type and one frame to a world.
-pub type Announcement = Box<dyn Fn(&mut World) + Send + Sync>;
+/// The messages of one type and one frame.
+pub struct Announcement {
+    name: &'static str,
+    count: usize,
+    pub write: Box<dyn Fn(&mut World) + Send + Sync>,
+}
+
+impl Announcement {
+    pub fn of<M: Message + Clone>(messages: Vec<M>) -> Announcement {
+        Announcement {
+            name: std::any::type_name::<M>(),
+            count: messages.len(),
+            write: Box::new(move |app| _ = app.write_message_batch(messages.clone())),
+        }
+    }
+
+    /// Only their number and type, since a message need not have an encoding.
+    pub fn save(&self, out: &mut Vec<u8>) {
+        encode(&(self.count, self.name), out);
+    }
+}
 
 /// The state of a [`RollbackGame`](crate::RollbackGame) after one frame.
 pub struct Snapshot {
@@ -168,7 +190,8 @@ impl Snapshot {
 
     fn fill<'a>(&self, world: &mut World, ids: impl Iterator<Item = &'a RollbackId>) {
         let known = entities(world);
-        let mut find = |id| known.get(&id).copied().unwrap_or_else(|| world.spawn(id).id());
+        let mut find =
+            |id| known.get(&id).copied().unwrap_or_else(|| world.spawn((id, InState)).id());
         let entities = Vec::from_iter(ids.map(|&id| (id, find(id))));
         self.parts.iter().for_each(|part| part.insert(world, &entities));
         self.parts.iter().for_each(|part| part.correct(world, &entities));
@@ -177,6 +200,12 @@ impl Snapshot {
     pub(crate) fn save(&self, out: &mut Vec<u8>) {
         encode(&self.ids, out);
         self.parts.iter().for_each(|part| part.save(out));
+    }
+
+    /// The same, with this in place of the scoreboard, which is the first part.
+    pub(crate) fn save_with(&self, scoreboard: impl Serialize, out: &mut Vec<u8>) {
+        encode(&(&self.ids, ResourcePart(Some(scoreboard))), out);
+        self.parts[1..].iter().for_each(|part| part.save(out));
     }
 
     pub(crate) fn load(mut bytes: &[u8], kinds: &[Kind]) -> Option<Snapshot> {
@@ -188,7 +217,7 @@ impl Snapshot {
 
 /// Every entity of the state. A query would skip those that are disabled.
 fn entities(world: &mut World) -> BTreeMap<RollbackId, Entity> {
-    let named = world.register_component::<RollbackId>();
+    let named = world.register_component::<InState>();
     let archetypes = world.archetypes().iter().filter(|it| it.contains(named));
     let all = archetypes.flat_map(|it| it.entities()).map(|it| it.id());
     all.filter_map(|entity| Some((*world.get(entity)?, entity))).collect()

@@ -152,3 +152,46 @@ fn a_rollback_system_may_not_disable_an_entity() {
     };
     let _ = check(app().add_systems(RollbackSchedule, disable));
 }
+
+#[derive(Resource)]
+struct Level;
+
+#[test]
+fn a_level_that_is_made_after_the_start_is_found() {
+    let build = |world: &mut World| match world.resource::<RollbackFrame>().0 {
+        Frame(0) => world.insert_resource(Level),
+        _ => world.resource_mut::<Sum>().0 = world.contains_resource::<Level>().into(),
+    };
+    assert!(check(app().add_systems(RollbackSchedule, build)).is_err());
+}
+
+#[derive(Resource, Default)]
+struct Runs(u32);
+
+#[test]
+fn a_count_that_is_not_registered_is_found_though_it_seldom_matters() {
+    let count = |world: &mut World| {
+        world.get_resource_or_init::<Runs>().0 += 1;
+        world.resource_mut::<Sum>().0 = world.resource::<Runs>().0 / 200;
+    };
+    assert!(check(app().add_systems(RollbackSchedule, count)).is_err());
+}
+
+#[derive(Message, Clone)]
+struct Born;
+
+#[test]
+fn a_message_that_a_rollback_would_make_up_is_found() {
+    let greet = |new: Query<(), Added<Age>>, mut born: MessageWriter<Born>| {
+        born.write_batch(new.iter().map(|()| Born));
+    };
+    assert!(check(app().rollback_message::<Born>().add_systems(RollbackSchedule, greet)).is_err());
+}
+
+#[test]
+fn a_rollback_system_may_clone_an_entity() {
+    let clone = |mut commands: Commands, all: Query<(&RollbackId, Entity)>| {
+        commands.entity(all.iter().min().unwrap().1).clone_and_spawn();
+    };
+    assert_eq!(check(app().add_systems(RollbackSchedule, clone)), Ok(Frame(99)));
+}

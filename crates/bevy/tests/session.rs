@@ -185,6 +185,27 @@ fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
 }
 
 #[test]
+fn a_session_that_replaces_another_gets_none_of_its_entities() {
+    let (folder, mut app) = (tempfile::tempdir().unwrap(), App::new());
+    app.add_plugins(SkidlinePlugin::<bool>::default()).rollback_component::<Spark>();
+    app.add_systems(RollbackStartup, |mut commands: Commands| _ = commands.spawn(Spark(0)));
+    let [first, second] = ["first", "second"].map(|race| {
+        let (keys, lives) = ([fresh_key(), fresh_key()], [fresh_life(), fresh_life()]);
+        let roster = Roster::new(race, &keys.each_ref().map(SecretKey::public), &lives).unwrap();
+        let game = RollbackGame::<bool>::new(app.world_mut(), 2);
+        let setup = Setup::new(roster, keys[0].clone(), lives[0]);
+        let link = Slow { from: Queue::default(), to: Queue::default() };
+        let data = DataFolder::new(folder.path().join(race));
+        app.insert_resource(Session(Player::start(game, setup, link, data, Threads::One).unwrap()));
+        app.update();
+        let world = app.world_mut();
+        world.remove_resource::<Session<bool>>().unwrap().0.abandon();
+        world.query_filtered::<Entity, With<Spark>>().single(world).unwrap()
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
 fn an_app_whose_rival_is_gone_is_told_and_leaves_with_a_record() {
     let folder = tempfile::tempdir().unwrap();
     let [mut stayer, mut quitter] = duel(&folder);

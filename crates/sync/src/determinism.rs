@@ -92,6 +92,7 @@ fn guess_wrongly<G: Game>(
 #[derive(PartialEq)]
 struct Look {
     saved: Vec<u8>,
+    effects: Vec<u8>,
     ranking: Option<Vec<Seat>>,
     finished: Vec<Option<Frame>>,
     standings: Vec<Seat>,
@@ -104,7 +105,9 @@ impl Look {
         let finished = seats.iter().map(|seat| game.finished_at(state, seat)).collect();
         let (ranking, standings) = (game.ranking(state), game.standings(state));
         let details = ranking.is_some().then(|| game.details(state));
-        Look { saved: saved(game, state), ranking, finished, standings, details }
+        let mut effects = Vec::new();
+        game.save_effects(state, &mut effects);
+        Look { saved: saved(game, state), effects, ranking, finished, standings, details }
     }
 
     fn compare(&self, found: Look, frame: Frame, detour: Detour) -> Result<(), Nondeterminism> {
@@ -125,7 +128,10 @@ impl fmt::Display for Nondeterminism {
         };
         write!(f, "frame {} differs after {detour}", self.frame)?;
         let Some(at) = first_difference(&self.expected, &self.found) else {
-            return write!(f, ": it saves the same, but ranks or finishes otherwise");
+            return write!(
+                f,
+                ": it saves the same, but ranks or finishes otherwise, or has other effects"
+            );
         };
         let near = |saved: &[u8]| hex::encode(&saved[at..saved.len().min(at + 16)]);
         write!(f, ", from byte {at}: [{}] became [{}]", near(&self.expected), near(&self.found))

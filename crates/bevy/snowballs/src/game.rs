@@ -6,7 +6,7 @@ use skidline_bevy::{
     PlayerInputs, Players, RollbackApp, RollbackFrame, RollbackId, RollbackSchedule,
     RollbackStartup, Scoreboard, SkidlinePlugin,
 };
-use skidline_sync::{Input, Seat};
+use skidline_sync::{Input, MAX_SEATS, Seat};
 
 /// From the middle of the field to its corner.
 pub const FIELD: IVec2 = IVec2::new(400, 260);
@@ -55,7 +55,7 @@ pub struct Snowball {
 }
 
 #[derive(Resource, Clone, Default, Serialize, Deserialize)]
-pub struct Hits(pub [u32; 8]);
+pub struct Hits(pub [u32; MAX_SEATS]);
 
 #[derive(Message, Clone, Debug)]
 pub struct Throw {
@@ -87,7 +87,10 @@ fn line_up(mut commands: Commands, players: Res<Players>) {
     for seat in players.0 {
         let (side, row) = (seat.index() as i32 % 2 * 2 - 1, seat.index() as i32 / 2);
         let player = Player { seat, facing: IVec2::new(-side, 0), reload: RELOAD };
-        commands.spawn((player, Position(IVec2::new(side * 300, row * 120 - 180))));
+        commands.spawn((
+            player,
+            Position(IVec2::new(side * (300 - row / 4 * 120), row % 4 * 120 - 180)),
+        ));
     }
 }
 
@@ -148,9 +151,9 @@ fn score(
 #[test]
 fn the_game_is_deterministic() {
     let mut app = App::new();
-    let mut game = skidline_bevy::RollbackGame::new(app.add_plugins(plugin).world_mut(), 8);
+    let mut game = skidline_bevy::RollbackGame::new(app.add_plugins(plugin).world_mut(), MAX_SEATS);
     let mash = |frame: skidline_sync::Frame, seat: Seat| {
         Some(Controls::from_bits((frame.0 as u64 / 20 + 1) * (seat.index() as u64 * 2 + 7)))
     };
-    skidline_sync::check_determinism(&mut game, 8, FRAMES as u32, mash).unwrap();
+    skidline_sync::check_determinism(&mut game, MAX_SEATS, FRAMES as u32, mash).unwrap();
 }

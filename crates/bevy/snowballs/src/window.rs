@@ -2,11 +2,24 @@
 
 use bevy::prelude::*;
 use skidline_bevy::{LocalInput, ReadInputs, RollbackId, Session};
-use skidline_sync::Seat;
+use skidline_sync::{MAX_SEATS, Seat};
 
 use crate::game::{Controls, FIELD, FRAMES, Hit, Hits, Player, Position, RADIUS, Snowball};
 
-const NAMES: [&str; 8] = ["red", "green", "violet", "amber", "cyan", "pink", "lime", "blue"];
+const NAMES: [&str; MAX_SEATS] = [
+    "red",
+    "green",
+    "violet",
+    "amber",
+    "cyan",
+    "pink",
+    "lime",
+    "blue",
+    "dark red",
+    "dark green",
+    "dark violet",
+    "brown",
+];
 
 pub fn plugin(app: &mut App) {
     let window = Window { title: "Snowballs".into(), resolution: (840, 640).into(), ..default() };
@@ -18,7 +31,8 @@ pub fn plugin(app: &mut App) {
 }
 
 fn colour(seat: Seat) -> Color {
-    Color::hsl(135.0 * seat.index() as f32 % 360.0, 0.8, 0.45)
+    // The hues repeat after eight.
+    Color::hsl(135.0 * seat.index() as f32 % 360.0, 0.8, if seat.index() < 8 { 0.45 } else { 0.22 })
 }
 
 fn square(colour: Color, side: i32) -> Sprite {

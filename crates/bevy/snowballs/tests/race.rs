@@ -72,7 +72,10 @@ fn a_player_who_is_killed_rejoins_and_all_verify_one_result() {
     };
     let all = said.iter().map(hits).max_by_key(Vec::len).unwrap();
     let count = |seat| all.iter().filter(|hit| hit.contains(&format!("seat {seat}"))).count();
-    let scores = format!("scores {:?}, verified Some", std::array::from_fn::<_, 8, _>(count));
+    let scores = format!(
+        "scores {:?}, verified Some",
+        std::array::from_fn::<_, { skidline_sync::MAX_SEATS }, _>(count)
+    );
     assert!(all.len() > 5);
     for said in &said {
         assert!(said.contains(&scores) && !said.contains("diverged"));

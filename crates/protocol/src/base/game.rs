@@ -94,6 +94,16 @@ pub trait Game {
     /// Appends the state to `out`. Equal states must give equal bytes: they are hashed and compared.
     fn save(&self, state: &Self::State, out: &mut Vec<u8>);
 
+    /// [`save`](Game::save), as it was under an earlier version of the `protocol`, for the replay of such a race.
+    /// Only a game whose encoding has changed with the library's needs it.
+    fn save_for(&self, _protocol: u32, state: &Self::State, out: &mut Vec<u8>) {
+        self.save(state, out);
+    }
+
+    /// Appends what the state holds only for [`settled`](Game::settled), and `save` leaves out, such as
+    /// the sounds of its frame. Only `check_determinism` asks, to see that no rollback changes it.
+    fn save_effects(&self, _state: &Self::State, _out: &mut Vec<u8>) {}
+
     /// The reverse of [`save`](Game::save). Only ever given bytes that a quorum has certified, or that this game saved.
     fn load(&self, bytes: &[u8]) -> Option<Self::State>;
 

@@ -4,12 +4,12 @@ use skidline_frozen as frozen;
 use skidline_frozen::replay::{File, Invalid, Race};
 
 use super::{InvalidReplay, Replay, Replayed};
-use crate::base::game::saved;
 use crate::protocol::version::old;
 use crate::{Frame, Game, Input, PerSeat, Roster, Seat, Statement};
 
 struct Rerun<G: Game> {
     game: G,
+    protocol: u32,
     seats: usize,
     start: G::State,
     state: G::State,
@@ -30,7 +30,9 @@ impl<G: Game> Race for Rerun<G> {
     }
 
     fn hash(&self) -> frozen::Hash {
-        frozen::Hash::of(&saved(&self.game, &self.state))
+        let mut saved = Vec::new();
+        self.game.save_for(self.protocol, &self.state, &mut saved);
+        frozen::Hash::of(&saved)
     }
 
     fn ranking(&self) -> Option<Vec<frozen::Seat>> {
@@ -58,12 +60,12 @@ pub fn check<G: Game>(
     files: &[Replay],
     make_game: impl FnOnce(&str) -> Option<G>,
 ) -> Result<Replayed<G>, InvalidReplay> {
-    let seats = roster.seats().len();
+    let (protocol, seats) = (evidence.version as u32, roster.seats().len());
     let files = files.iter().map(|it| File { headers: &it.old.headers, claims: &it.old.claims });
     let make = |rules: &str| {
         let mut game = make_game(rules)?;
         let state = game.start();
-        Some(Rerun { game, seats, start: state.clone(), state })
+        Some(Rerun { game, protocol, seats, start: state.clone(), state })
     };
     let it = frozen::replay::check(&old::roster(roster), evidence, &Vec::from_iter(files), make)?;
     let inputs = |old: &frozen::PerSeat<_>| PerSeat::from_fn(|seat| *old.0.get(seat.index())?);

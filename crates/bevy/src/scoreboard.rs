@@ -1,0 +1,31 @@
+//! The part of the state that is the plugin's own.
+
+use bevy_ecs::prelude::*;
+use serde::{Deserialize, Serialize};
+use skidline_sync::{Details, Frame, MAX_SEATS, Seat};
+
+/// How the race stands, as the rollback schedule writes it. It is always part of the state.
+// Its encoding is in every hash that a race signs, so a change of it needs a case in `save_for`.
+#[derive(Resource, Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Scoreboard {
+    /// Every seat once, leader first. It may be empty until the race is over. Anything else is never
+    /// signed: the plugin's system fails with a [`BadRanking`](skidline_sync::BadRanking).
+    pub standings: Vec<Seat>,
+    /// By seat, the frame in which it crossed the line. It keeps its place if it drops out later.
+    pub finished_at: [Option<Frame>; MAX_SEATS],
+    /// Draws, teams and a payload for the result. They are read once the race is over.
+    /// Set the teams in [`RollbackStartup`](crate::RollbackStartup), and never change them.
+    pub details: Details,
+    /// Ends the race, with the standings as its result.
+    pub over: bool,
+}
+
+impl Scoreboard {
+    /// As protocols 3 and 4 encoded it. They had eight seats, and a set of them was one byte.
+    pub(crate) fn of_eight_seats(&self) -> impl Serialize {
+        let Details { tied, teams, payload } = &self.details;
+        let tied = tied.iter().fold(0u16, |bits, seat| bits | 1 << seat.index()) as u8;
+        let finished_at: [_; 8] = std::array::from_fn(|seat| self.finished_at[seat]);
+        (&self.standings, finished_at, (tied, teams, payload), self.over)
+    }
+}
