@@ -11,6 +11,17 @@
 #include <stddef.h>
 #include <stdint.h>
 
+// A function that takes a struct is exported with the number of the structs' layout, so that a program
+// and a library of two releases can't misread each other. Call it by the short name.
+#define skidline_check_determinism skidline_check_determinism_v2
+#define skidline_default_config skidline_default_config_v2
+#define skidline_peer_join skidline_peer_join_v2
+#define skidline_peer_refresh skidline_peer_refresh_v2
+#define skidline_peer_result skidline_peer_result_v2
+#define skidline_peer_stats skidline_peer_stats_v2
+#define skidline_verify skidline_verify_v2
+#define skidline_verify_abandonment skidline_verify_abandonment_v2
+
 // The most seats a race can have.
 #define SKIDLINE_MAX_SEATS 12
 
@@ -43,7 +54,7 @@ typedef enum {
   SKIDLINE_CODE_INVALID,
   // A bug in the library, or a callback broke its contract. The peer can only be freed.
   SKIDLINE_CODE_BROKEN,
-  // The roster names another build of the game, or another version of the protocol. Show the error.
+  // The roster names another build of the game or version of the protocol, or the program was built for another release of this library. Show the error.
   SKIDLINE_CODE_OTHER_BUILD,
   // Another process on this machine is racing in this seat. Nothing has been sent. Show the error.
   SKIDLINE_CODE_SEAT_TAKEN,
@@ -358,9 +369,9 @@ SkidlineCode skidline_peer_abandonment_json(SkidlinePeer peer,
                                             size_t *needed);
 
 // Checks a record of abandonment, such as abandonment.json in a data folder, trusting only the roster.
-SkidlineCode skidline_verify_abandonment(const char *record_path,
-                                         const char *roster_path,
-                                         SkidlineAbandoned *out);
+SkidlineCode skidline_verify_abandonment_v2(const char *record_path,
+                                            const char *roster_path,
+                                            SkidlineAbandoned *out);
 
 // A sentence on this thread's last error. Never null, and good until its next failing call.
 const char *skidline_last_error(void);
@@ -368,9 +379,9 @@ const char *skidline_last_error(void);
 // Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
 //
 // If a frame comes out differently, the code is INVALID and the error names the frame and byte.
-SkidlineCode skidline_check_determinism(const SkidlineGame *game,
-                                        uint32_t frames,
-                                        uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
+SkidlineCode skidline_check_determinism_v2(const SkidlineGame *game,
+                                           uint32_t frames,
+                                           uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
 
 // Draws a life for the next race, to announce with the public key before the roster is made.
 //
@@ -379,9 +390,9 @@ SkidlineCode skidline_check_determinism(const SkidlineGame *game,
 SkidlineCode skidline_draw_life(SkidlineLife *out);
 
 // Joins a race, or after a crash rejoins it. Refresh straight away.
-SkidlineCode skidline_peer_join(const SkidlineGame *game,
-                                const SkidlineOptions *options,
-                                SkidlinePeer *out);
+SkidlineCode skidline_peer_join_v2(const SkidlineGame *game,
+                                   const SkidlineOptions *options,
+                                   SkidlinePeer *out);
 
 // Gives this player's seat: the place of its key in the roster.
 SkidlineCode skidline_peer_seat(SkidlinePeer peer, uint8_t *out);
@@ -391,12 +402,12 @@ SkidlineCode skidline_peer_seat(SkidlinePeer peer, uint8_t *out);
 // Call it once at each refresh of the display, at any rate, until done. It waits for no peer.
 // Small inputs take fewer bytes, and 0 should mean "hands off". `current` gets the state to draw,
 // and `previous`, which is optional, the one before it. `size` must be the game's state_size.
-SkidlineCode skidline_peer_refresh(SkidlinePeer peer,
-                                   uint64_t input,
-                                   void *previous,
-                                   void *current,
-                                   size_t size,
-                                   SkidlineRefresh *out);
+SkidlineCode skidline_peer_refresh_v2(SkidlinePeer peer,
+                                      uint64_t input,
+                                      void *previous,
+                                      void *current,
+                                      size_t size,
+                                      SkidlineRefresh *out);
 
 // Takes the controls between two refreshes, so that a press that is over by the next is not lost.
 SkidlineCode skidline_peer_read_controls(SkidlinePeer peer, uint64_t input);
@@ -423,15 +434,15 @@ SkidlineCode skidline_peer_abandon(SkidlinePeer peer);
 SkidlineCode skidline_create_key(const char *key_path, SkidlinePublicKey *out);
 
 // Gives the default settings.
-SkidlineCode skidline_default_config(SkidlineConfig *out);
+SkidlineCode skidline_default_config_v2(SkidlineConfig *out);
 
 // Checks a result file, such as result.json in a data folder, trusting only the roster.
-SkidlineCode skidline_verify(const char *result_path,
-                             const char *roster_path,
-                             SkidlineStatement *out);
+SkidlineCode skidline_verify_v2(const char *result_path,
+                                const char *roster_path,
+                                SkidlineStatement *out);
 
 // Checks the result that the peer holds once its status is FINISHED or VOID. It needs no disk.
-SkidlineCode skidline_peer_result(SkidlinePeer peer, SkidlineStatement *out);
+SkidlineCode skidline_peer_result_v2(SkidlinePeer peer, SkidlineStatement *out);
 
 // Gives the text of that result's file, to send to whoever counts results.
 //
@@ -445,7 +456,7 @@ SkidlineCode skidline_peer_result_json(SkidlinePeer peer, char *text, size_t siz
 SkidlineCode skidline_peer_unsaved(SkidlinePeer peer, char *text, size_t size, size_t *needed);
 
 // Gives the figures. Cheap enough for every frame.
-SkidlineCode skidline_peer_stats(SkidlinePeer peer, SkidlineStats *out);
+SkidlineCode skidline_peer_stats_v2(SkidlinePeer peer, SkidlineStats *out);
 
 #ifdef __cplusplus
 }  // extern "C"

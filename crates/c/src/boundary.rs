@@ -25,7 +25,7 @@ pub enum Code {
     Invalid,
     /// A bug in the library, or a callback broke its contract. The peer can only be freed.
     Broken,
-    /// The roster names another build of the game, or another version of the protocol. Show the error.
+    /// The roster names another build of the game or version of the protocol, or the program was built for another release of this library. Show the error.
     OtherBuild,
     /// Another process on this machine is racing in this seat. Nothing has been sent. Show the error.
     SeatTaken,

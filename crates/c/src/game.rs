@@ -235,7 +235,7 @@ impl sync::Game for Game {
 /// Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
 ///
 /// If a frame comes out differently, the code is INVALID and the error names the frame and byte.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_check_determinism_v2")]
 pub unsafe extern "C" fn skidline_check_determinism(
     game: *const Game,
     frames: u32,

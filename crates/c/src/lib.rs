@@ -15,6 +15,7 @@ mod event;
 mod game;
 mod handles;
 mod lives;
+mod outdated;
 mod peer;
 mod race;
 mod result;

@@ -90,6 +90,26 @@ static class Misuse
         stayer.Abandon();
     }
 
+    static void ABrokenPeerIsDisposedOfInTheBackground()
+    {
+        ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
+        Func<string, Pipe, Options> seat = (name, pipe) =>
+            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name + "-2", Transport = pipe };
+        var mistaken = new Counter();
+        var broken = new Peer(mistaken, seat("zürich", new Pipe { In = back, Out = there }));
+        var sound = new Peer(new Counter(), seat("other", new Pipe { In = there, Out = back }));
+        mistaken.Ranking = new byte[] { 1, 1 };
+        Expect(Throws<SkidlineException>(() =>
+        {
+            for (; !broken.Refresh(0).Done; Thread.Sleep(8)) sound.Refresh(0);
+        }).Code == Code.Broken);
+        sound.Abandon();
+        broken.DisposeInBackground().Join();
+        back.Enqueue(new byte[1]);
+        Thread.Sleep(50);
+        Expect(!back.IsEmpty);
+    }
+
     static string Mistake(params byte[] ranking) => Throws<SkidlineException>(
         () => Race.CheckDeterminism(new Counter { Ranking = ranking }, 9, (frame, seat) => 0)).Message;
 
@@ -130,5 +150,7 @@ static class Misuse
         Expect(Throws<SkidlineException>(() => disposed.Refresh(0)).Code == Code.BadHandle);
         WriteRoster(keys); // the first lives of the last one are spent
         DisposingLeavesPolitely();
+        WriteRoster(keys);
+        ABrokenPeerIsDisposedOfInTheBackground();
     }
 }

@@ -6,6 +6,9 @@ const BINDING: &str = concat!(
     include_str!("../csharp/Skidline/Native.cs")
 );
 
+/// How the names of the functions that take a struct end, and the hash of those structs. They change only together.
+const LAYOUT: (&str, &str) = ("_v2", "e11766253f104bb0");
+
 fn words(code: &str) -> impl Iterator<Item = &str> {
     code.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|word| !word.is_empty())
 }
@@ -27,7 +30,11 @@ fn members(body: &str) -> Vec<String> {
 #[test]
 fn the_c_sharp_binding_has_every_function_and_every_member_in_order() {
     for function in words(HEADER).filter(|word| word.starts_with("skidline_")) {
-        assert!(BINDING.contains(&format!("{function}(")), "{function} is missing");
+        let declared = match function.ends_with(LAYOUT.0) {
+            true => format!("EntryPoint = \"{function}\""),
+            false => format!("{function}("),
+        };
+        assert!(BINDING.contains(&declared), "{function} is missing");
     }
     let binding = BINDING.replace("SeatInput", "Input").replace("RaceEvent", "Event");
     let binding = binding.replace("\r", "").replace("\n\n", "}");
@@ -44,5 +51,23 @@ fn the_c_sharp_binding_has_every_function_and_every_member_in_order() {
             let (_, rest) = binding.split_once(&format!("public {kind} {name}")).expect(name);
             assert_eq!(members(rest.split(['{', '}']).nth(1).unwrap()), in_c, "in {name}");
         }
+    }
+}
+
+#[test]
+fn no_struct_changes_unless_the_functions_that_take_one_are_renamed() {
+    let code = HEADER.lines().map(str::trim).filter(|line| !line.starts_with("//"));
+    let sizes = String::from_iter(code.clone().filter(|it| it.starts_with("#define SKIDLINE_MAX")));
+    let code = String::from_iter(code);
+    let structs = code.split("typedef struct {").skip(1).filter_map(|it| it.split('}').next());
+    let hash = skidline_sync::Hash::of((sizes + &String::from_iter(structs)).as_bytes());
+    assert_eq!(&hash.to_string()[..16], LAYOUT.1, "raise the number in {}, everywhere", LAYOUT.0);
+
+    for function in code.split("SkidlineCode skidline_").skip(1) {
+        let (name, parameters) = function.split_once('(').unwrap();
+        let plain = ["SkidlinePeer", "SkidlineLife", "SkidlinePublicKey"];
+        let takes_one =
+            words(parameters).any(|it| it.starts_with("Skidline") && !plain.contains(&it));
+        assert_eq!(name.ends_with(LAYOUT.0), takes_one, "{name}");
     }
 }

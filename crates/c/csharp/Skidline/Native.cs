@@ -67,28 +67,31 @@ namespace Skidline
         [DllImport(Library, CallingConvention = C)] static extern byte* skidline_last_error();
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_create_key(byte[] path, byte* hex);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_draw_life(byte* hex);
-        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_default_config(out Config config);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_default_config_v2")]
+        public static extern Code skidline_default_config(out Config config);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_check_determinism_v2")]
         public static extern Code skidline_check_determinism(Game* game, uint frames, IntPtr input);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_v2")]
         public static extern Code skidline_verify(byte[] resultPath, byte[] rosterPath, out Statement statement);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_abandonment_v2")]
         public static extern Code skidline_verify_abandonment(byte[] recordPath, byte[] rosterPath, out Abandoned abandoned);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_peer_abandonment_json(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_join_v2")]
         public static extern Code skidline_peer_join(Game* game, Options* options, out ulong peer);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_refresh_v2")]
         public static extern Code skidline_peer_refresh(
             ulong peer, ulong input, byte* previous, byte* current, UIntPtr size, out Refresh refresh);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_read_controls(ulong peer, ulong input);
-        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_result(ulong peer, out Statement statement);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_result_v2")]
+        public static extern Code skidline_peer_result(ulong peer, out Statement statement);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_peer_result_json(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_peer_unsaved(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_seat(ulong peer, out byte seat);
-        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_stats(ulong peer, out Stats stats);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_stats_v2")]
+        public static extern Code skidline_peer_stats(ulong peer, out Stats stats);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_reason(ulong peer, byte* text, UIntPtr size);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_leave(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_free(ulong peer);

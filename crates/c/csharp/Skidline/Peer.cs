@@ -108,12 +108,8 @@ namespace Skidline
         public void Dispose()
         {
             leaver?.Join();
-            if (handle != 0 && !callbacks.HasThrown)
-            {
-                Native.Check(Native.skidline_peer_free(handle));
-                handle = 0;
-            }
-            Abandon();
+            if (handle != 0 && !callbacks.HasThrown) Release(Native.skidline_peer_free(handle));
+            else Abandon();
         }
 
         /// <summary>
@@ -123,9 +119,10 @@ namespace Skidline
         public Thread DisposeInBackground()
         {
             if (leaver != null) return leaver;
+            var code = handle == 0 || callbacks.HasThrown ? Code.Broken : Native.skidline_peer_leave(handle);
+            if (code == Code.Broken) Abandon();
+            else Native.Check(code);
             var peer = handle;
-            if (callbacks.HasThrown) Abandon();
-            else if (peer != 0) Leave();
             handle = 0;
             leaver = new Thread(() =>
             {
@@ -137,11 +134,17 @@ namespace Skidline
         }
 
         /// <summary>Disposes of it at once, unless it is leaving in the background. The others take that for a crash.</summary>
-        public void Abandon()
+        public void Abandon() => Release(handle == 0 ? Code.Ok : Native.skidline_peer_abandon(handle));
+
+        // The library has freed the peer unless it was busy, even if the game broke as it left.
+        void Release(Code code)
         {
-            if (handle != 0) Native.Check(Native.skidline_peer_abandon(handle));
-            handle = 0;
-            if (leaver == null) callbacks.Dispose();
+            if (code != Code.Busy)
+            {
+                handle = 0;
+                if (leaver == null) callbacks.Dispose();
+            }
+            Native.Check(code);
         }
 
         delegate Code TextCall(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
