@@ -78,7 +78,8 @@ pub enum News {
     Caught(Address, Lie),
     /// This feed went silent or fell behind the race, so another is tried.
     Left(Address),
-    /// What was shown up to this frame is not what a quorum has signed. It goes on from a snapshot.
+    /// What was shown up to this frame is not what a quorum has signed, or its feed has skipped the
+    /// certificates that would tell. It goes on from a snapshot.
     Strayed(Frame),
 }
 

@@ -152,7 +152,7 @@ impl<G: Game> Follower<G> {
     /// Begins with another feed, and says what to ask of it.
     pub fn handle_visit(&mut self, feeds: bool) -> Ask {
         (self.was_offered, self.pieces) = (false, None);
-        let (race, after) = (prefix(&self.race.0), self.sound().map(Screening::decided));
+        let (race, after) = (prefix(&self.race.0), self.sound().map(Screening::has_up_to));
         Ask { pass: Pass::default(), race, after, feeds, have: 0, gaps: Vec::new() }
     }
 
@@ -294,7 +294,7 @@ impl<G: Game> Follower<G> {
         tape: &mut Tape,
     ) -> Result<(), Lie> {
         let frame = certificate.as_ref().map(|certificate| certificate.body.frame);
-        let leads_back = self.sound().is_some_and(|own| Some(own.decided()) >= frame);
+        let leads_back = self.sound().is_some_and(|own| Some(own.has_up_to()) >= frame);
         let is_first = !std::mem::replace(&mut self.was_offered, true);
         let race =
             self.rulings.as_ref().zip(self.game.as_mut()).filter(|_| is_first && !leads_back);

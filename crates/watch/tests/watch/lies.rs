@@ -34,6 +34,12 @@ struct Liar<'a> {
 }
 
 impl Liar<'_> {
+    fn new(plan: &Plan, port: Port) -> Liar<'_> {
+        let (log, context) = (Log::new(&plan.roster), SigningContext::new(plan.roster.clone()));
+        let known = Known { plan, log, context, now: Time(0) };
+        Liar { port, known, visit: Visit::default(), stream: Vec::new(), came: 0, went: 0 }
+    }
+
     fn tick(&mut self, edit: &mut impl FnMut(Item, &Known) -> Vec<u8>) {
         while let Some((from, bytes)) = self.port.receive() {
             let to = address(if from == address(SOURCE) { STANDS } else { SOURCE });
@@ -83,10 +89,7 @@ fn watch_with(
 ) -> (Fan, Record) {
     let mut stadium = Stadium::new(plan);
     stadium.admit(at(from), [HONEST, LIAR], &Options::default());
-    let (log, context) = (Log::new(&plan.roster), SigningContext::new(plan.roster.clone()));
-    let (known, port) = (Known { plan, log, context, now: Time(0) }, stadium.port(LIAR));
-    let mut liar =
-        Liar { port, known, visit: Visit::default(), stream: Vec::new(), came: 0, went: 0 };
+    let mut liar = Liar::new(plan, stadium.port(LIAR));
     let record = stadium.run(|stadium, now| {
         stadium.air.borrow_mut().down =
             stadium.fans[0].news.is_empty().then_some(HONEST).into_iter().collect();
@@ -276,18 +279,44 @@ fn a_feed_that_drips_is_left() {
 }
 
 /// Only the spectator is shown these inputs, so the race is not void, and every signature is good.
+fn with_other_inputs(mut item: Item, known: &Known) -> Vec<u8> {
+    if let Item::Claim(claim) = &mut item
+        && claim.seat() == seat(1)
+    {
+        let mut run = claim.run.body.clone();
+        run.spans.iter_mut().for_each(|span| span.value ^= 1);
+        claim.run = known.context.sign(&known.plan.keys[seat(1)], seat(1), run);
+    }
+    item.to_bytes()
+}
+
+/// The liar's copy of the race is one that an earlier spectator was given, so it has the late certificate from the start.
+#[test]
+fn a_late_certificate_buys_a_racer_no_more_false_frames() {
+    let (plan, mut stream) = (plan(4, 30, ""), Vec::new());
+    let mut stadium = Stadium::new(&plan);
+    stadium.admit(at(0.0), [LIAR], &Options::default());
+    let mut liar = Liar::new(&plan, stadium.port(LIAR));
+    stadium.run(|_, _| {
+        liar.tick(&mut |item, known| {
+            let bytes = item.to_bytes();
+            match item {
+                Item::Certificate(it) if it.body.frame != Frame(1200) => {}
+                Item::Ruling(it) if it.body.height > 0 => {}
+                Item::Result(_) => {}
+                item => stream.extend(with_other_inputs(item, known)),
+            }
+            bytes
+        });
+    });
+    let mut pieces = stream.chunks(8000);
+    let (fan, _) = watch_with(&plan, 0.0, |_, _| pieces.next().unwrap_or_default().into());
+    assert_eq!(fan.news[1], News::Strayed(Frame(480)));
+}
+
 #[test]
 fn a_racer_who_signs_another_race_for_a_spectator_is_found_out_at_the_next_certificate() {
-    let (mut fan, record) = watch_with(&race(), 0.0, |mut item, known| {
-        if let Item::Claim(claim) = &mut item
-            && claim.seat() == seat(1)
-        {
-            let mut run = claim.run.body.clone();
-            run.spans.iter_mut().for_each(|span| span.value ^= 1);
-            claim.run = known.context.sign(&known.plan.keys[seat(1)], seat(1), run);
-        }
-        item.to_bytes()
-    });
+    let (mut fan, record) = watch_with(&race(), 0.0, with_other_inputs);
     assert!(matches!(fan.news[1], News::Strayed(frame) if frame <= Frame(130)), "{:?}", fan.news);
     assert!((1..=131).contains(&fan.false_frames(&record, seat(0))));
 }
@@ -299,10 +328,7 @@ fn a_run_of_the_race_that_was_given_up_does_not_keep_a_spectator_from_the_real_o
     let context = SigningContext::new(plan.roster.clone());
     let mut stadium = Stadium::new(&plan);
     stadium.admit(at(0.0), [HONEST, LIAR], &Options::default());
-    let (log, port) = (Log::new(&plan.roster), stadium.port(LIAR));
-    let known = Known { plan: &plan, log, context: context.clone(), now: Time(0) };
-    let mut liar =
-        Liar { port, known, visit: Visit::default(), stream: Vec::new(), came: 0, went: 0 };
+    let mut liar = Liar::new(&plan, stadium.port(LIAR));
     let mut edit = |mut item: Item, known: &Known| {
         if let Item::Ruling(entry) = &mut item
             && let Ballot::Precommit(Ruling::Start { lives, .. }) = &mut entry.body.ballot

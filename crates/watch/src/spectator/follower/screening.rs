@@ -15,8 +15,8 @@ use super::cells::{Cells, Fit};
 use super::{Fault, Lie, Rulings};
 use crate::tape::{LONGEST_HOLD, Tape};
 
-/// It decides frames for at most this many intervals beyond its newest certificate. So a feed
-/// can't hide for long that it has led the spectator astray.
+/// It shows at most this many intervals beyond the last certificate that its state has matched, and decides
+/// as many beyond the newest. So a feed can't hide for long that it has led the spectator astray.
 const UNCERTIFIED: i32 = 4;
 /// Cells further ahead of the screen are not kept. All that a feed has held back comes at once with the result.
 const MOST_AHEAD: i32 = 2 * LONGEST_HOLD.as_secs() as i32 * FRAMES_PER_SECOND;
@@ -32,8 +32,9 @@ pub struct Screening<G: Game> {
     states: [G::State; 2],
     is_over: bool,
     has_confirmed: bool,
-    /// The frame of the newest certificate.
+    /// The frames of the newest certificate, and of the newest that this game's state has matched.
     certified: Frame,
+    matched: Frame,
     /// Certificates and this game's own snapshots, each waiting for the other.
     certificates: BTreeMap<Frame, CheckpointCertificate>,
     snapshots: VecDeque<Snapshot>,
@@ -53,6 +54,7 @@ impl<G: Game> Screening<G> {
             is_over: false,
             has_confirmed: false,
             certified: frame,
+            matched: frame,
             certificates: BTreeMap::new(),
             snapshots: VecDeque::new(),
         }
@@ -82,6 +84,15 @@ impl<G: Game> Screening<G> {
 
     pub fn decided(&self) -> Frame {
         self.history.frame()
+    }
+
+    /// It needs nothing of a feed up to this frame. That stops short of the last certificate that could let it go on.
+    pub fn has_up_to(&self) -> Frame {
+        self.decided().min(self.on_trust_after(self.certified) - 1)
+    }
+
+    fn on_trust_after(&self, certified: Frame) -> Frame {
+        certified.max(Frame(0)) + UNCERTIFIED * self.history.rules().interval
     }
 
     pub fn ahead(&self) -> u32 {
@@ -159,7 +170,7 @@ impl<G: Game> Screening<G> {
     /// Decides what frames it can, and says how many of them it never had before.
     pub fn decide(&mut self, log: &Log, statement: Option<&Statement>) -> u32 {
         let last = statement.and_then(last_frame);
-        let limit = last.unwrap_or(self.certified + UNCERTIFIED * self.history.rules().interval);
+        let limit = last.unwrap_or(self.on_trust_after(self.certified));
         self.history.advance(&self.cells.evidence(log.lineup(), last), limit);
         let gained = (self.decided() - self.furthest).max(0);
         self.furthest = self.furthest + gained;
@@ -170,6 +181,9 @@ impl<G: Game> Screening<G> {
     pub fn step(&mut self, game: &mut G, tape: &mut Tape, now: Time) -> Result<(), Fault> {
         let frame = self.frame + 1;
         let Some(roll) = self.history.at(frame).filter(|_| !self.is_over) else { return Ok(()) };
+        if frame > self.on_trust_after(self.matched) {
+            return Err(Fault::Strayed(self.frame));
+        }
         let bits = roll.inputs().0;
         let inputs =
             Vec::from_iter(bits[..self.seats].iter().map(|it| it.map(G::Input::from_bits)));
@@ -224,6 +238,7 @@ impl<G: Game> Screening<G> {
             {}
             let own = self.snapshots.pop_front().filter(|own| own.checkpoint == certificate.body);
             let own = Arc::new(own.ok_or(Fault::Strayed(self.frame))?);
+            self.matched = certificate.body.frame;
             game.notice(Event::Certified(certificate.certified()));
             tape.handle_snapshot(certificate, own, now);
         }
