@@ -283,7 +283,7 @@ pub enum InvalidResult {
     /// The draws, teams or payload are none that a race can have.
     #[error(transparent)]
     BadDetails(BadRanking),
-    /// It is void, but lacks a good proof against this seat.
+    /// It names this seat as a cheater, by a void or by its proof, and has no good proof of that.
     #[error("nothing proves that seat {0} cheated")]
     UnprovedCheat(Seat),
     /// This seat is among the signers twice.
@@ -376,11 +376,14 @@ impl RaceResult {
                 log.details()
                     .check_teams(roster.seats().len())
                     .map_err(InvalidResult::BadDetails)?;
-                let proof = self.proof.as_ref().filter(|proof| proof.cheater() == cheater);
-                if !proof.is_some_and(|proof| proof.verify(&context)) {
+                if self.proof.as_ref().map(Proof::cheater) != Some(cheater) {
                     return Err(InvalidResult::UnprovedCheat(cheater));
                 }
             }
+        }
+        // No signature covers it, so anyone could add one to a finish.
+        if let Some(proof) = self.proof.as_ref().filter(|proof| !proof.verify(&context)) {
+            return Err(InvalidResult::UnprovedCheat(proof.cheater()));
         }
         self.check_signatures(log.lineup(), roster)?;
         Ok(statement)

@@ -57,6 +57,14 @@ fn a_void_needs_a_good_proof_against_the_seat_it_names_and_a_quorum() {
 }
 
 #[test]
+fn a_finish_with_a_made_up_proof_is_invalid() {
+    let field = Field::after(&[]);
+    let honest = Proof::Inputs(field.claim(1, 5, &[(1, 1)]), field.claim(1, 5, &[(1, 2)]));
+    let framed = result(&[finished(&[7, 6, 5, 4, 3, 2, 1, 0])], Some(honest), "01234");
+    assert_eq!(rejection(&framed), Some(InvalidResult::UnprovedCheat(seat(1))));
+}
+
+#[test]
 fn signatures_that_are_no_map_of_seats_are_malformed() {
     let read = |signatures: &str| {
         RaceResult::from_json(&format!(r#"{{"statement":"","signatures":{signatures}}}"#))
