@@ -32,11 +32,21 @@ pub struct Window {
 /// The keys, taken from their events: polling misses a press and release between two frames.
 #[derive(Default)]
 struct Keyboard {
+    has_focus: AtomicBool,
     space_down: AtomicBool,
     /// These two went down since someone last looked.
     space_hit: AtomicBool,
     enter_hit: AtomicBool,
     quit: Arc<AtomicBool>,
+}
+
+impl Keyboard {
+    /// A key that is let go after the focus has gone tells only the other window.
+    fn handle_focus(&self, has_focus: bool) {
+        if self.has_focus.swap(has_focus, Relaxed) && !has_focus {
+            self.space_down.store(false, Relaxed);
+        }
+    }
 }
 
 struct Listener(Arc<Keyboard>);
@@ -132,6 +142,7 @@ impl Window {
         let Some(window) = &mut self.window else { return Ok(Some(Key::Quit)) };
         let pixels = self.painter.paint(scene);
         window.update_with_buffer(pixels, WIDTH, HEIGHT).map_err(io::Error::other)?;
+        self.keys.handle_focus(window.is_active());
         let start = self.keys.enter_hit.swap(false, Relaxed).then_some(Key::Start);
         self.keys.quit.fetch_or(!window.is_open(), Relaxed);
         Ok(self.keys.quit.load(Relaxed).then_some(Key::Quit).or(start))
@@ -162,5 +173,27 @@ impl Driver for Person<'_> {
         let over = matches!(scene.stage, Stage::Over(_));
         self.key = self.window.draw(scene)?.filter(|_| over).or(self.key);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_button_is_let_go_with_the_focus_and_its_next_press_counts() {
+        let keys = Arc::new(Keyboard::default());
+        let press = || {
+            Listener(keys.clone()).set_key_state(minifb::Key::Space, true);
+            keys.space_hit.swap(false, Relaxed)
+        };
+        keys.handle_focus(true);
+        assert!(press());
+        keys.handle_focus(true);
+        assert!(!press(), "a held key repeats");
+        keys.handle_focus(false);
+        assert!(!keys.space_down.load(Relaxed));
+        keys.handle_focus(true);
+        assert!(press());
     }
 }
