@@ -183,6 +183,8 @@ def leave_on_signals():
 
 
 def begin_worker():
+    # Linux gives each peer its own share of the processor by `setsid`. Without one, a proxy would starve beside them.
+    os.setsid()
     leave_on_signals()
     # Not SIG_IGN, which the peers would inherit.
     signal.signal(signal.SIGINT, lambda *_: None)

@@ -404,6 +404,16 @@ def other_digest(seen):
     seen.sightings.append(vote._replace(body=vote.body | {"checkpoint": checkpoint}))
 
 
+def miss_the_start(kind, **fields):
+    """Seat 7 has had no term, and all that it signs is of this kind."""
+
+    def spoil(seen):
+        seen.decisions[0].terms[7].clear()
+        seen.sightings = [s._replace(**fields) for s in seen.signed(kind) if s.seat == 7]
+
+    return spoil
+
+
 def send(data):
     return lambda seen: seen.datagrams.append(seen.datagrams[-1]._replace(data=data(seen)))
 
@@ -416,7 +426,9 @@ WIRE = [
     (wire.one_ruling_is_decided, rival_start),
     (wire.only_admitted_lives_sign, resight("run", lambda s: s.body["term"] == 1, t=0)),
     (wire.only_admitted_lives_sign, resight("checkpoint", life="00000000")),
-    (wire.only_admitted_lives_sign, resight("presence", lambda s: s.body["count"], life="00000000")),
+    (wire.only_admitted_lives_sign, resight("presence", body={"count": 1}, life="00000000")),
+    (wire.only_admitted_lives_sign, miss_the_start("checkpoint")),
+    (wire.only_admitted_lives_sign, miss_the_start("vote", life="00000000")),
     (wire.nobody_signs_twice, resight("checkpoint", body={"height": 9})),
     (wire.nobody_signs_twice, rival_start),
     (wire.settled_inputs_are_the_signed_ones, second_input),
@@ -440,12 +452,18 @@ WIRE = [
 ]
 
 
+def changed(good, spoil):
+    seen = copy.copy(good)
+    kept = {name: value for name, value in vars(good).items() if name not in ("ballots", "decisions", "roll")}
+    seen.__dict__ = {name: copy.copy(value) for name, value in kept.items()}
+    spoil(seen)
+    return seen
+
+
 def unnoticed_on_the_wire(good):
     yield from (f"nothing spoils {check.__name__}" for check in set(wire.CHECKS) - {check for check, _ in WIRE})
     for number, (check, spoil) in enumerate(WIRE):
-        seen = copy.copy(good)
-        kept = {name: value for name, value in vars(good).items() if name not in ("ballots", "decisions", "roll")}
-        seen.__dict__ = {name: copy.copy(value) for name, value in kept.items()}
-        spoil(seen)
-        if not any(check(seen)):
+        if not any(check(changed(good, spoil))):
             yield f"{check.__name__} passed spoiled record {number}"
+    if any(wire.only_admitted_lives_sign(changed(good, miss_the_start("vote")))):
+        yield "only_admitted_lives_sign refused a latecomer's vote"

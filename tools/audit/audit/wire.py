@@ -224,6 +224,12 @@ def one_ruling_is_decided(wire):
         yield "the result's log is not the one that was voted"
 
 
+def is_a_latecomer(wire: Wire, seat: int, life: str, height: int) -> bool:
+    """Whether that is the roster's life, of a seat that has had no term. It may vote on rulings."""
+    has_had_a_term = any(term.height <= height for term in wire.decisions[0].terms[seat])
+    return wire.race.roster["first_lives"][seat][:8] == life and not has_had_a_term
+
+
 @check
 def only_admitted_lives_sign(wire):
     log, times, _ = wire.decisions
@@ -239,7 +245,7 @@ def only_admitted_lives_sign(wire):
             terms = log.terms[seat]
         else:
             height = body["height"] if body else len(log.rulings)
-            if height == 0 and kind == "vote":
+            if kind == "vote" and (height == 0 or is_a_latecomer(wire, seat, life, height)):
                 continue
             terms = [term for term in log.terms[seat] if term.height <= height][-1:]
         # A seat's own vote can be the one that completes the start, so that it knows before the wire does.
