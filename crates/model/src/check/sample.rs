@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
@@ -57,7 +58,11 @@ pub fn sample(
         let mut all = Run::default();
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         for seed in seeds.take_while(|&seed| seed < end.load(Relaxed)) {
-            let run = play(rng(seed), blank());
+            // Which seeds run beyond the first break is chance. So a panic counts only if it comes first, and then repeats below.
+            let Ok(run) = catch_unwind(AssertUnwindSafe(|| play(rng(seed), blank()))) else {
+                end.fetch_min(seed, Relaxed);
+                break;
+            };
             all.seen.extend(run.seen);
             all.worst = (all.worst.0.max(run.worst.0), all.worst.1.max(run.worst.1));
             if run.broken.is_some() {
@@ -98,4 +103,35 @@ pub fn some(rng: &mut Rng, seats: Seats, percent: u32) -> Seats {
 
 pub fn one(rng: &mut Rng, seats: Seats) -> Option<Seat> {
     seats.iter().nth(rng.usize(..seats.len().max(1)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    /// Runs seeds 0 and 1 at the same time. One of them panics, and the other breaks a claim.
+    fn beside_a_panic(seed: u64) -> Findings {
+        let (panics, both) = (Rng::with_seed(seed).fork().get_seed(), Barrier::new(2));
+        sample(None, 0..2, |rng, mut run| {
+            if run.story.is_none() {
+                both.wait();
+            }
+            assert!(rng.get_seed() != panics, "a damaged rule");
+            run.require(Claim::OneRuling, false);
+            run
+        })
+    }
+
+    #[test]
+    fn a_panic_beyond_the_first_break_does_not_count() {
+        beside_a_panic(1).assert_breaks(Claim::OneRuling);
+    }
+
+    #[test]
+    #[should_panic(expected = "a damaged rule")]
+    fn a_panic_before_the_first_break_counts() {
+        beside_a_panic(0);
+    }
 }
