@@ -6,7 +6,7 @@
 The liars of `liars.md` try attacks that we had thought of. A fuzzer is for the rest. Random datagrams never get past
 the tag, so one target holds a real key.
 
-    fuzz/run 240                      # all the targets, side by side; `.ci/run` gives them 30 s
+    fuzz/run 240                      # all the targets, side by side; `.ci/run` gives each a fixed number of inputs
     cargo test -p skidline-fuzz       # every finding below, and the floods
 
 | target | input | what must hold |
