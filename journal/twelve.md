@@ -69,7 +69,7 @@ The worst of the six on `world` with a stick stalled 0.67% and sent 809 kbit/s. 
 
 The quorum's formula needed no change: 6 of 9 or 10, and 7 of 11 or 12. Any two share two seats, and each has two more than the liars can be. Nine and eleven are like five and seven: a minority can deny the result.
 
-The first 60 races of `search --seats 12 --seed 1` were run once each, and 59 kept every promise. In [the other](data/twelve-on-thin-lines.toml), two seats have uplinks of 536 and 569 kbit/s behind queues of 600 ms. The race
+The first 60 races of `search --seats 12 --seed 1` were run once each, and 59 kept every promise. In [the other](../scenarios/holes/twelve-on-thin-lines.toml), two seats have uplinks of 536 and 569 kbit/s behind queues of 600 ms. The race
 stalls 21%, and three steady seats take a longer delay, which the checker flags. It ends with one result. With those two uplinks raised by 11/7, or with queues of 50 ms, nothing is flagged. **That is not mended:** the search
 draws lines for a race of eight, and twelve need about half as much again. A search of 150 was stopped after 13 minutes of CPU, with nothing printed.
 

@@ -1,6 +1,6 @@
 # D28. A guest who crashed in the last race is kept from the next lobby for a minute
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed in part. **Found by:** a tester.
 
 ## How it showed
 A guest was killed in the first race of a ticket, and came back while the host waited for it in the second lobby. It tried to rejoin the first for 60 s, and wrote a record of abandonment of it.
@@ -21,3 +21,6 @@ Such a guest is in the next lobby after 6 s. If every other seat of a race that 
 ## What failed
 The first fix asked the host once, before it rejoined, if its files were old. That brought [D45](D45-a-rejoiner-walks-out.md) and left [D46](D46-host-on-the-result-screen.md).
 The second took any seat that was in touch for a sign of the race, so two late guests kept each other in it.
+
+## What is left
+`a_rejoiner_stays_for_as_long_as_its_race_keeps_its_seat` in `crates/lobby/src/room/tests.rs` is expected to fail.

@@ -1,6 +1,6 @@
 # D81. A guest by the link whose address changed in the lobby was ranked last
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed in part. **Found by:** a tester.
 
 ## How it showed
 A guest moved to another address, and the host started a few seconds later. The guest was on the card, never got it, and was ranked last. If the host moved, every guest by the link was thrown out.
@@ -26,3 +26,6 @@ Hence those 4 s (`room.rs`), and `a_guest_who_left_while_the_host_had_no_introdu
 A tester found two holes in that roll call. It waited for the introducer to be back, so guests who had given up on it kept their seats, and were ranked last or kept the race from starting. Now they are seen out after 10 s without it,
 and the same holds of a start within those. And it took a loss to last until the host next looked, but a browser dials again at once. Now the endpoint counts its losses (`Endpoint::introduction`).
 The tests are `a_guest_is_seen_out_while_the_introducer_stays_away_and_can_come_back`, `the_roll_is_called_though_the_introducer_was_lost_and_found_between_two_looks` and `a_loss_of_the_introducer_shows_after_it_is_found_again`.
+
+## What is left
+`a_guest_who_has_not_answered_the_roll_call_is_dealt_no_seat` in `crates/lobby/src/room/tests.rs` is expected to fail.

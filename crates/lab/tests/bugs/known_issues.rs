@@ -1,9 +1,14 @@
-//! Those of `docs/known-issues.md`. Each test demands what a player would want, and is expected to fail.
-//! Once it passes, move its races to the table and take the issue off that page.
+//! Those of the README. Each test demands what a player would want, and is expected to fail.
+//! Once it passes, move its races to the table and take the issue off that list.
 //!
 //! A race belongs here only if it fails on most seeds, or any change of timing would flip its test. `SEEDS=N` counts them.
 
-use skidline_lab::figures::Figure::{LagMedianFrames, SkipPercent, StallPercent};
+use skidline_lab::figures::Figure::{self, LagMedianFrames, SkipPercent, StallPercent};
+use skidline_lab::plan::Plan;
+use skidline_lab::search;
+use skidline_lab::seed::Seed;
+use skidline_lab::sim::Sim;
+use skidline_lab::trace::Entry;
 
 use crate::demand::Demand::{self, *};
 use crate::race::Reproducer;
@@ -147,4 +152,87 @@ known! {
         "winner-quits-and-the-result-is-slow" => Checked;
     the_checker_counts_all_of_the_wait_at_the_finish, "known issue C4":
         "finish-waits-for-a-seat-that-dies-twice" => Checked;
+    a_leave_in_a_long_cut_costs_no_result, "known issue R227":
+        "a-leave-in-a-long-cut" => ResultFor(&[1]);
+    a_leave_beside_a_seat_with_no_vote_costs_no_result, "known issue R228":
+        "a-leave-beside-a-deaf-seat" => ResultFor(&[1]);
+    a_winners_leave_in_the_losers_hitch_costs_no_result, "known issue R229":
+        "a-leave-in-the-losers-hitch" => ResultFor(&[0]);
+    a_seat_with_a_stick_catches_up, "known issue R233":
+        "a-stick-and-an-outage-on-jitter" => BackWithin(0, 720);
+    games_that_all_load_for_twelve_seconds_race_on, "known issue R271":
+        "all-games-load-for-twelve-seconds" => ResultFor(&[0]);
+    a_leaver_that_goes_deaf_does_not_wait_out_a_finished_race, "known issue R272":
+        "a-leaver-goes-deaf" => OverWithin(40);
+    a_seat_that_loses_a_link_after_its_restart_costs_no_result, "known issue R303":
+        "a-restart-loses-its-second-link" => ResultFor(&[0]);
+    a_crash_at_an_admission_costs_no_result, "known issue R305":
+        "a-crash-at-an-admission" => ResultFor(&[0]);
+    a_sleeper_that_quits_as_it_wakes_costs_no_result, "known issue R80":
+        "a-sleeper-that-quits-denies-the-result" => ResultFor(&[0, 1]),
+        "a-sleeper-of-eight-quits" => ResultFor(&[5]);
+    a_death_after_a_long_lobby_costs_no_result, "known issue X7":
+        "a-cut-lobby-and-a-death" => ResultFor(&[1]),
+        "a-long-lobby-and-a-death" => ResultFor(&[1]);
+    restarts_in_turn_cost_no_result, "known issue R90":
+        "restarts-world-shuffled" => ResultFor(&[0]);
+    a_race_of_three_survives_a_crash_after_a_leave, "known issue R326":
+        "a-leave-and-a-later-crash" => ResultFor(&[2]);
+    a_deserted_duellist_can_leave_once_the_window_is_over, "known issue R82":
+        "duellist-leaves-after-the-window" => OverWithin(18);
+    seats_that_have_all_moved_find_one_another, "known issue R309":
+        "three-come-back-on-new-addresses" => ResultFor(&[0, 1, 2]);
+    five_of_nine_get_a_result, "known issue X2":
+        "four-of-nine-crash" => ResultFor(&[8]);
+    a_glitch_in_a_big_state_removes_nobody, "known issue W313":
+        "a-repeating-glitch-in-a-big-state" => Keeps(&[3]);
+    the_checker_allows_for_a_second_glitch, "known issue C307":
+        "two-repeating-glitches" => Checked;
+    an_upload_that_loses_nothing_keeps_nobody_out, "known issue R327":
+        "a-long-upload" => BackWithin(3, 300);
+    a_longer_route_keeps_nobody_out, "known issue R330":
+        "a-longer-route" => BackWithin(3, 420);
+    two_gaps_at_once_freeze_nobody_else, "known issue R331":
+        "two-gaps-at-once" => AtMost(Figure::BystanderFreezeMs, 100.0);
+    a_far_seat_takes_no_longer_delay_for_its_neighbours, "known issue R8":
+        "far-beside-a-poor-neighbour" => Checked,
+        "far-once-its-neighbours-have-gone" => Checked;
+    steady_seats_among_twelve_take_no_longer_delay, "known issue R10":
+        "two-of-twelve-return-beside-liars" => Checked,
+        "twelve-on-thin-lines" => Checked;
+    the_checker_knows_a_leaver_that_it_has_not_seen_race, "known issue C4":
+        "a-restarted-game-hangs-from-its-launch" => Checked,
+        "unheard-and-quits-after-the-finish" => Checked;
+    two_liars_do_not_freeze_the_race_at_will, "known issue R323":
+        "bait" => AtMost(StallPercent, 10.0);
+}
+
+#[test]
+#[should_panic(expected = "known issue R81")]
+fn a_seat_races_again_after_a_long_fetch() {
+    let races_again = |state_bytes| {
+        let mut scenario = Reproducer::load("a-fetch-of-half-a-minute").scenario;
+        scenario.game.state_bytes = state_bytes;
+        let record = Sim::new(&Plan::new(scenario, Seed(1))).finish().record;
+        let mut entries = record.traces.0[0].iter().map(|line| &line.entry);
+        entries.any(|it| matches!(it, Entry::Settle { frame, inputs, .. } if frame.0 > 600 && inputs.0[2].is_some()))
+    };
+    assert!(races_again(1_000_000));
+    assert!(races_again(2_000_000), "known issue R81");
+}
+
+#[test]
+#[should_panic(expected = "known issue C334")]
+fn the_checker_does_not_pass_a_race_that_lost_its_result_to_one_leave() {
+    let race = Reproducer::load("a-sleeper-that-quits-denies-the-result").run(0);
+    assert!(race.results().is_empty());
+    assert!(Checked.flaw(&race).is_some(), "known issue C334");
+}
+
+#[test]
+#[should_panic(expected = "known issue C311")]
+fn the_search_draws_sticks_and_more_than_eight_seats() {
+    let mut drawn = (0..600).map(|index| search::plan(Seed(1), index).scenario);
+    let has_sticks = drawn.clone().any(|it| it.game.stick_bits > 0);
+    assert!(has_sticks && drawn.any(|it| it.players > 8), "known issue C311");
 }

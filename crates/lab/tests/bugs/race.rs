@@ -18,7 +18,7 @@ pub fn root() -> PathBuf {
 }
 
 pub struct Reproducer {
-    scenario: Scenario,
+    pub scenario: Scenario,
     /// Those that it was found with, which its first line names.
     pub found_with: Vec<Seed>,
     /// Twenty for each of those, or more if its first line asks for that because the bug is rare.

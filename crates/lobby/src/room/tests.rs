@@ -255,3 +255,37 @@ fn the_roll_is_called_though_the_introducer_was_lost_and_found_between_two_looks
         [(1, Some(0), true), (9, Some(1), false), (13, Some(1), false), (14, Some(1), false)];
     assert_eq!(is_in_after(calls), [true, true, true, false]);
 }
+
+#[test]
+#[should_panic(expected = "known issue D333")]
+fn the_next_race_does_not_start_with_a_newcomer_in_a_regulars_place() {
+    let mut room = started(&[false, false]);
+    room.reopen(player(0, false));
+    let newcomer = player(2, false);
+    room.admit(Hello::new(&room.secret, newcomer.clone(), 0), Door::Link(newcomer.key)).unwrap();
+    assert!(!room.advance(Time(1), false), "known issue D333: it goes by the head count");
+}
+
+#[test]
+#[should_panic(expected = "known issue D81")]
+fn a_guest_who_has_not_answered_the_roll_call_is_dealt_no_seat() {
+    let mut room = started(&[false; 3]);
+    room.call_the_roll(Some(1), Time(0));
+    let hello = Hello::new(&room.secret, player(1, false), 0);
+    room.admit(hello, Door::Link(player(1, false).key)).unwrap();
+    room.advance(Time(1), false);
+    let notice = room.notice(&player(0, false).key);
+    assert!(!matches!(notice, Notice::Start(it) if it.players.len() == 3), "known issue D81");
+}
+
+#[test]
+#[should_panic(expected = "known issue D28")]
+fn a_rejoiner_stays_for_as_long_as_its_race_keeps_its_seat() {
+    use crate::{Advice, Lookout};
+    let (mut lookout, next_lobby) = (Lookout::new(Time(0)), Notice::Gathering(Vec::new()));
+    for second in 4..10 {
+        let now = Time(0) + Duration::from_secs(second);
+        let advice = lookout.advise(now, skidline_sync::Status::Lobby, Some(&next_lobby));
+        assert_ne!(advice, Advice::MoveOn, "known issue D28: it goes after {second} s");
+    }
+}
