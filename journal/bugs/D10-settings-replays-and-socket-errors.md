@@ -16,14 +16,17 @@
 
 `Config` refuses those waits, and a replay's interval is held to the same range as a race's. The socket's list is now of the four errors that say that it is gone or misused.
 
+A tester then showed that a socket which fails at every read took 99% of a core, since each failure meant "read again". After 64 in a row a peer now sleeps for 3 ms, on plain UDP and on WebRTC.
+
 ## Tests
 
 `waits_that_no_race_can_keep_to_are_refused` and `seven_of_eight_start_once_a_long_lobby_is_over` in `crates/net/tests/limits.rs`, `no_race_can_have` in the library's tests of results, and
 `one_bad_read_does_not_end_a_race` in `crates/cli/tests/commands/system_calls.rs`. That injects the error on Linux: no Windows was run.
+`a_socket_that_fails_at_every_read_lets_its_peer_sleep` in `crates/net/tests/udp.rs` has the busy core. No test shows it for WebRTC.
 
 ## Cost
 
-A game can't wait for more than a day. A socket that fails at every read keeps a core busy until the race is given up.
+A game can't wait for more than a day.
 
 ## What failed
 

@@ -107,3 +107,34 @@ fn datagrams_that_were_joined_on_the_way_arrive_apart() {
         assert!(receive(&mut listener, 3).iter().all(|(bytes, ..)| *bytes == [7; 1000]));
     }
 }
+
+/// A listener with a caller in its queue is always readable, and refuses every read.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_socket_that_fails_at_every_read_lets_its_peer_sleep() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let _caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let mut udp =
+        Udp::new(std::os::fd::OwnedFd::from(listener).into(), PerSeat::default()).unwrap();
+    let (at, mut wakes) = (now() + Duration::from_millis(300), 0);
+    while now() < at {
+        let is_drained = (0..100).any(|_| !udp.receive(|_| panic!("it has no datagram")).unwrap());
+        assert!(is_drained, "it always says that more may be waiting");
+        udp.wait(Wake { at, on_datagram: true }).unwrap();
+        wakes += 1;
+    }
+    assert!(wakes <= 150, "it woke {wakes} times");
+}
+
+/// A rival's datagram is authentic whatever source it is given on the way out.
+#[test]
+#[should_panic = "known issue D308"]
+fn a_seat_is_not_followed_to_an_address_that_has_never_answered() {
+    let ((mut rival, home), (mut victim, forged)) = (udp(&[]), udp(&[]));
+    let (mut sender, _) = udp(&[Route::Roaming(home), Route::Pinned(forged)]);
+    sender.follow(seat(0), forged);
+    send(&mut sender, 0, b"race");
+    send(&mut sender, 1, b"last");
+    assert!(receive(&mut victim, 1)[0].0 != b"race", "known issue D308");
+    assert_eq!(receive(&mut rival, 1)[0].0, b"race");
+}
