@@ -63,7 +63,7 @@ struct Server {
 struct Relay {
     client: TurnClientUdp,
     address: SocketAddr,
-    /// The peers that it has been asked to let through.
+    /// The peers that it lets through, or is being asked to.
     permitted: BTreeSet<IpAddr>,
 }
 
@@ -149,8 +149,10 @@ impl Sockets {
             return send(&self.sockets, transmit.source, to, &transmit.contents);
         };
         // Until the server has answered, what is sent is lost. ICE sends it again.
-        if relay.permitted.insert(to.ip()) {
-            let _ = relay.client.create_permission(Udp, to.ip(), now);
+        if !relay.permitted.contains(&to.ip())
+            && relay.client.create_permission(Udp, to.ip(), now).is_ok()
+        {
+            relay.permitted.insert(to.ip());
         }
         if let Ok(Some(wrapped)) = relay.client.send_to(Udp, to, &transmit.contents[..], now) {
             let wrapped = wrapped.build();
@@ -192,7 +194,12 @@ impl Sockets {
             }
             if let Some(relay) = &mut server.relay {
                 run(&mut relay.client, &self.sockets, now);
-                while relay.client.poll_event().is_some() {}
+                while let Some(event) = relay.client.poll_event() {
+                    // It also tells so of one that has run out.
+                    if let TurnEvent::PermissionCreateFailed(_, peer) = event {
+                        relay.permitted.remove(&peer);
+                    }
+                }
             }
             let Some(mut client) = server.applicant.take() else { continue };
             let is_open = run(&mut client, &self.sockets, now);

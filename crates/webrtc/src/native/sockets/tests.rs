@@ -46,3 +46,61 @@ fn one_who_dials_learns_its_routers_new_address_and_offers_the_old_no_more() {
     answer(&mut board, &server, new);
     assert_eq!(public(&board), [new]);
 }
+
+/// A TURN server that gives a relay to `ann`, and answers nothing else. Says whether a permission was asked for.
+fn attend(sockets: &mut Sockets, server: &UdpSocket, relayed: SocketAddr) -> bool {
+    use turn_client_proto::stun::types::attribute::{ErrorCode, Nonce, Realm};
+    use turn_client_proto::stun::types::message::{IntegrityAlgorithm, LongTermKeyCredentials};
+    use turn_client_proto::types::attribute::{Lifetime, XorRelayedAddress};
+    use turn_client_proto::types::message::CREATE_PERMISSION;
+
+    let (mut buffer, mut is_asked) = ([0; 2048], false);
+    sockets.tick();
+    while let Ok((length, local)) = server.recv_from(&mut buffer) {
+        let request = Message::from_bytes(&buffer[..length]).unwrap();
+        is_asked |= request.has_method(CREATE_PERMISSION);
+        if !request.has_method(ALLOCATE) {
+            continue;
+        }
+        let (id, mut answer);
+        if request.attribute::<Nonce>().is_err() {
+            answer = Message::builder_error(&request, MessageWriteVec::new());
+            answer.add_attribute(&ErrorCode::builder(401).build().unwrap()).unwrap();
+            answer.add_attribute(&Realm::new("test").unwrap()).unwrap();
+            answer.add_attribute(&Nonce::new("nonce").unwrap()).unwrap();
+        } else {
+            id = request.transaction_id();
+            answer = Message::builder_success(&request, MessageWriteVec::new());
+            answer.add_attribute(&XorRelayedAddress::new(relayed, id)).unwrap();
+            answer.add_attribute(&XorMappedAddress::new(local, id)).unwrap();
+            answer.add_attribute(&Lifetime::new(3600)).unwrap();
+            let login = LongTermKeyCredentials::new("ann".into(), "secret".into(), "test".into());
+            answer.add_message_integrity(&login.into(), IntegrityAlgorithm::Sha1).unwrap();
+        }
+        sockets.unwrap(server.local_addr().unwrap(), local, &answer.finish(), |_, _, _| ());
+    }
+    is_asked
+}
+
+#[test]
+fn a_permission_that_an_outage_has_cost_is_asked_for_again() {
+    let server = UdpSocket::bind("127.0.0.1:0").unwrap();
+    server.set_read_timeout(Some(Duration::from_millis(2))).unwrap();
+    let mut sockets = Sockets::bind(Some([127, 0, 0, 1].into())).unwrap();
+    sockets.add_server(server.local_addr().unwrap(), &"turn:ann:secret@test".parse().unwrap());
+    let [source, destination] = [1, 2].map(|it| SocketAddr::from(([198, 51, 100, it], 9)));
+    assert!((0..10_000).any(|_| {
+        attend(&mut sockets, &server, source);
+        sockets.candidates().iter().any(|it| it.addr() == source)
+    }));
+    let (proto, contents) = (str0m::net::Protocol::Udp, vec![7].into());
+    let check = Transmit { proto, source, destination, contents };
+    for time in ["at first", "after the outage"] {
+        sockets.send(&check);
+        assert!((0..1000).any(|_| attend(&mut sockets, &server, source)), "it does not ask {time}");
+        for _ in 0..2 * REPEATS.1 {
+            sockets.began -= REPEATS.0;
+            attend(&mut sockets, &server, source);
+        }
+    }
+}
