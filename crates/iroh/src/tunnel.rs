@@ -3,7 +3,8 @@
 //! They are TCP, which waits ever longer to resend: after an outage of 7 s, another 6. iroh also waits ever longer to dial
 //! a relay that was down. Either outlasts the rejoin window, and a proxy is the one way that iroh gives to those sockets.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
+use std::future::pending;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use iroh::dns::DnsResolver;
 use skidline_net::fresh_life;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::task::{JoinHandle, JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -26,9 +27,12 @@ const STRANGERS: usize = 64;
 /// As long as iroh waits for a relay.
 const PATIENCE: Duration = Duration::from_secs(10);
 const LOOKUP: Duration = Duration::from_secs(3);
+const MOST_REMEMBERED: usize = 4;
 /// The time between two dials, and how long each has.
 const REDIAL: Duration = Duration::from_millis(250);
 const DIAL: Duration = Duration::from_millis(1500);
+/// A call that has had no answer for this long may be held by a forwarder, so more are made beside it.
+const HELD: Duration = Duration::from_secs(1);
 /// The line is tried once writes have had no answer for this long.
 const SILENCE: Duration = Duration::from_millis(1500);
 /// A line that takes this long to connect on was down, so the old connection is backing off.
@@ -44,6 +48,13 @@ struct Addresses {
     lookups: JoinSet<Vec<SocketAddr>>,
 }
 
+/// Where the relays are. A name can't be looked up while the line is down, which is just when iroh dials.
+struct Directory {
+    resolver: DnsResolver,
+    /// The addresses that each host and port had when it last answered.
+    last: Mutex<HashMap<(String, u16), Vec<SocketAddr>>>,
+}
+
 /// Tells of the first connection after an outage. Whatever was sent until then is lost.
 #[derive(Default)]
 pub struct Mending {
@@ -57,13 +68,14 @@ pub async fn open(resolver: DnsResolver, mending: Arc<Mending>) -> io::Result<St
     let login = format!("{}:{}", fresh_life(), fresh_life());
     let url = format!("http://{login}@{}", listener.local_addr()?);
     let pass = data_encoding::BASE64.encode(login.as_bytes());
+    let directory = Arc::new(Directory { resolver, last: Mutex::default() });
     tokio::spawn(async move {
         let mut strangers = VecDeque::<JoinHandle<_>>::new();
         loop {
             match listener.accept().await {
                 Ok((near, _)) => {
                     strangers.retain(|it| !it.is_finished());
-                    let admit = admit(near, pass.clone(), resolver.clone(), mending.clone());
+                    let admit = admit(near, pass.clone(), directory.clone(), mending.clone());
                     strangers.push_back(tokio::spawn(admit));
                     if strangers.len() > STRANGERS {
                         strangers.pop_front().inspect(|it| it.abort());
@@ -81,24 +93,26 @@ pub async fn open(resolver: DnsResolver, mending: Arc<Mending>) -> io::Result<St
 async fn admit(
     near: TcpStream,
     pass: String,
-    resolver: DnsResolver,
+    directory: Arc<Directory>,
     mending: Arc<Mending>,
 ) -> Option<()> {
     near.set_nodelay(true).ok()?;
     let mut near = BufReader::new(near);
     let head = read_head(&mut near, &pass).await?;
-    tokio::spawn(serve(near, head, resolver, mending));
+    tokio::spawn(serve(near, head, directory, mending));
     Some(())
 }
 
 async fn serve(
     near: BufReader<TcpStream>,
     head: String,
-    resolver: DnsResolver,
+    directory: Arc<Directory>,
     mending: Arc<Mending>,
 ) -> Option<()> {
     let (mut from_near, mut to_near) = tokio::io::split(near);
-    let mut relay = resolve(head.split(' ').nth(1)?, &resolver, LOOKUP)?;
+    let server = server_of(head.split(' ').nth(1)?)?;
+    let mut relay = resolve(&server, &directory.resolver, LOOKUP);
+    relay.known.extend(directory.last.lock().await.get(&server).into_iter().flatten());
     let reach = async {
         let far = relay.connect().await?;
         if !head.starts_with("CONNECT ") {
@@ -109,6 +123,8 @@ async fn serve(
     };
     let mut far = timeout(PATIENCE, reach).await.ok()??;
     let ends = ends_of(&far)?;
+    let best = relay.known.iter().copied().take(MOST_REMEMBERED).collect();
+    directory.last.lock().await.insert(server, best);
     if mending.is_due.swap(false, Relaxed) {
         mending.done.notify_waiters();
     }
@@ -133,38 +149,70 @@ async fn serve(
 
 /// Gives a connection on which the relay has begun to answer what `near` says, after what it has `said`.
 ///
-/// A forwarder in front of a relay that is down takes the call and then hangs up. If iroh saw that, it would back off.
+/// A forwarder in front of a relay that is down takes the call, and then hangs up or holds it. If iroh saw that, it would back off.
 async fn first_answer(
     mut near: impl AsyncRead + Unpin,
-    mut far: TcpStream,
+    far: TcpStream,
     relay: &mut Addresses,
-    mut said: Vec<u8>,
+    said: Vec<u8>,
     mending: &Mending,
 ) -> Option<TcpStream> {
-    let (mut buffer, mut answer) = ([0; 4096], [0]);
-    loop {
-        let _ = far.set_nodelay(true);
-        // A router that has forgotten this connection lets a second through, so only the system can tell.
-        #[cfg(target_os = "linux")]
-        drop(socket2::SockRef::from(&far).set_tcp_user_timeout(Some(UNACKNOWLEDGED)));
-        let mut written = far.write_all(&said).await;
-        while written.is_ok() {
+    let (said, mut calls) = (watch::Sender::new(said), JoinSet::new());
+    let listen = async {
+        let mut buffer = [0; 4096];
+        while said.borrow().len() < LONGEST_GREETING {
+            let length = near.read(&mut buffer).await.ok().filter(|&length| length > 0)?;
+            said.send_modify(|it| it.extend(&buffer[..length]));
+        }
+        pending::<Option<()>>().await
+    };
+    let call_until_answered = async {
+        calls.spawn(call(far, said.subscribe()));
+        let mut pause = HELD;
+        loop {
+            let another = async {
+                sleep(pause).await;
+                relay.known.rotate_left(1);
+                relay.connect().await
+            };
             tokio::select! {
-                read = near.read(&mut buffer), if said.len() < LONGEST_GREETING => {
-                    let more = &buffer[..read.ok().filter(|&length| length > 0)?];
-                    said.extend(more);
-                    written = far.write_all(more).await;
-                }
-                peeked = far.peek(&mut answer) => match peeked {
-                    Ok(1..) => return Some(far),
-                    _ => break,
+                far = another => drop(calls.spawn(call(far?, said.subscribe()))),
+                Some(ended) = calls.join_next() => if let Ok(Some(answered)) = ended {
+                    return Some(answered);
                 },
             }
+            mending.is_due.store(true, Relaxed);
+            pause = REDIAL;
         }
-        mending.is_due.store(true, Relaxed);
-        sleep(REDIAL).await;
-        relay.known.rotate_left(1);
-        far = relay.connect().await?;
+    };
+    let (mut far, written) = tokio::select! {
+        _hung_up = listen => return None,
+        answered = call_until_answered => answered?,
+    };
+    far.write_all(&said.send_replace(Vec::new())[written..]).await.ok()?;
+    let answered = far.peer_addr().ok()?;
+    relay.known.sort_by_key(|it| *it != answered);
+    Some(far)
+}
+
+/// Passes on all that is `said`, until an answer begins. Gives the connection back then, and how much has gone on it.
+async fn call(
+    mut far: TcpStream,
+    mut said: watch::Receiver<Vec<u8>>,
+) -> Option<(TcpStream, usize)> {
+    let _ = far.set_nodelay(true);
+    // A router that has forgotten this connection lets a second through, so only the system can tell.
+    #[cfg(target_os = "linux")]
+    drop(socket2::SockRef::from(&far).set_tcp_user_timeout(Some(UNACKNOWLEDGED)));
+    let (mut written, mut answer) = (0, [0]);
+    loop {
+        let more = said.borrow_and_update()[written..].to_vec();
+        far.write_all(&more).await.ok()?;
+        written += more.len();
+        tokio::select! {
+            changed = said.changed() => changed.ok()?,
+            peeked = far.peek(&mut answer) => return matches!(peeked, Ok(1..)).then_some((far, written)),
+        }
     }
 }
 
@@ -181,11 +229,16 @@ async fn read_head(from: impl AsyncBufReadExt + Unpin, pass: &str) -> Option<Str
 }
 
 /// `target` is `HOST:PORT`, or for a plain request a whole URL.
-/// Each family has a lookup of its own, since some resolvers never answer for one.
-fn resolve(target: &str, resolver: &DnsResolver, patience: Duration) -> Option<Addresses> {
+fn server_of(target: &str) -> Option<(String, u16)> {
     let server = target.trim_start_matches("http://").split('/').next()?;
     let with_port = server.rsplit_once(':').and_then(|(host, it)| Some((host, it.parse().ok()?)));
     let (host, port) = with_port.unwrap_or((server, 80));
+    Some((host.into(), port))
+}
+
+/// Each family has a lookup of its own, since some resolvers never answer for one.
+fn resolve(server: &(String, u16), resolver: &DnsResolver, patience: Duration) -> Addresses {
+    let (host, port) = (&server.0, server.1);
     let (mut lookups, at) = (JoinSet::new(), move |ip| SocketAddr::new(ip, port));
     if let Ok(ip) = host.trim_matches(['[', ']']).parse() {
         lookups.spawn(async move { vec![at(ip)] });
@@ -198,7 +251,7 @@ fn resolve(target: &str, resolver: &DnsResolver, patience: Duration) -> Option<A
             v6.0.lookup_ipv6(v6.1, patience).await.into_iter().flatten().map(at).collect()
         });
     }
-    Some(Addresses { known: Vec::new(), lookups })
+    Addresses { known: Vec::new(), lookups }
 }
 
 impl Addresses {
@@ -208,7 +261,11 @@ impl Addresses {
         let (mut dials, mut turn, mut next) = (JoinSet::new(), 0, Instant::now());
         while !(known.is_empty() && lookups.is_empty()) {
             tokio::select! {
-                Some(found) = lookups.join_next() => known.extend(found.unwrap_or_default()),
+                Some(found) = lookups.join_next() => for address in found.unwrap_or_default() {
+                    if !known.contains(&address) {
+                        known.push(address);
+                    }
+                },
                 () = tokio::time::sleep_until(next), if !known.is_empty() => {
                     let at = turn % known.len();
                     let dial = timeout(DIAL, TcpStream::connect(known[at]));

@@ -41,7 +41,7 @@ impl Resolver for HalfDeaf {
 
 async fn reach(port: u16, ips: Vec<Ipv4Addr>) -> Option<TcpStream> {
     let resolver = DnsResolver::custom(HalfDeaf(ips));
-    let mut relay = resolve(&format!("relay.test:{port}"), &resolver, 2 * LONG).unwrap();
+    let mut relay = resolve(&("relay.test".into(), port), &resolver, 2 * LONG);
     timeout(LONG, relay.connect()).await.expect("it still waits")
 }
 
@@ -83,6 +83,36 @@ async fn strangers_push_out_only_each_other() {
     assert_eq!(own.read_u8().await.unwrap(), 7);
 }
 
+#[tokio::test]
+async fn a_call_that_is_held_is_kept_beside_new_ones_and_any_may_answer() {
+    for answering in [0, 2] {
+        let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut relay =
+            Addresses { known: vec![front.local_addr().unwrap()], lookups: JoinSet::new() };
+        let (mut iroh, near) = tokio::io::duplex(64);
+        iroh.write_all(b"lo").await.unwrap();
+        let dial = async {
+            let (far, mending) = (relay.connect().await.unwrap(), Mending::default());
+            let far = first_answer(near, far, &mut relay, b"hel".into(), &mending).await;
+            assert_eq!(far.unwrap().read_u8().await.unwrap(), 7);
+        };
+        let hold = async {
+            let mut held = Vec::new();
+            while held.len() < 3 {
+                let (mut call, mut greeting) = (front.accept().await.unwrap().0, [0; 5]);
+                // Of two dials that get through together, one is dropped.
+                if call.read_exact(&mut greeting).await.is_ok() {
+                    assert_eq!(&greeting, b"hello");
+                    held.push(call);
+                }
+            }
+            held[answering].write_u8(7).await.unwrap();
+            held
+        };
+        timeout(LONG, async { tokio::join!(dial, hold) }).await.expect("it waits for one call");
+    }
+}
+
 /// Only Linux has a second address on loopback unasked.
 #[cfg(target_os = "linux")]
 #[tokio::test]
@@ -110,4 +140,57 @@ async fn a_relay_whose_address_has_died_is_reached_at_its_other() {
         }
     };
     timeout(LONG, until_it_hangs_up).await.expect("it keeps to the dead address");
+}
+
+/// Knows the relay until the network goes down.
+#[derive(Clone, Debug, Default)]
+struct Fickle {
+    is_down: Arc<AtomicBool>,
+}
+
+impl Resolver for Fickle {
+    fn lookup_ipv4(&self, name: String) -> Answer<Ipv4Addr> {
+        let found = (!self.is_down.load(Relaxed)).then_some(Ipv4Addr::LOCALHOST);
+        HalfDeaf(found.into_iter().collect()).lookup_ipv4(name)
+    }
+
+    fn lookup_ipv6(&self, name: String) -> Answer<Ipv6Addr> {
+        HalfDeaf(Vec::new()).lookup_ipv6(name)
+    }
+
+    fn lookup_txt(&self, _: String) -> Answer<TxtRecordData> {
+        Box::pin(pending())
+    }
+
+    fn clear_cache(&self) {}
+
+    fn reset(&self) -> Box<dyn Resolver> {
+        Box::new(self.clone())
+    }
+}
+
+/// If the proxy hung up, iroh would back off for longer than the rejoin window.
+#[tokio::test]
+async fn a_relay_is_dialled_where_it_last_was_while_its_name_cannot_be_looked_up() {
+    let (relay, names) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Fickle::default());
+    let port = relay.local_addr().unwrap().port();
+    let url = open(DnsResolver::custom(names.clone()), Arc::default()).await.unwrap();
+    let (login, proxy) = url.trim_start_matches("http://").split_once('@').unwrap();
+    let pass = data_encoding::BASE64.encode(login.as_bytes());
+    tokio::spawn(async move {
+        let mut calls = Vec::new();
+        while let Ok((mut far, _)) = relay.accept().await {
+            let _a_spare_dial = far.write_u8(7).await;
+            calls.push(far);
+        }
+    });
+    for path in ["ping", "relay"] {
+        let head = format!(
+            "GET http://relay.test:{port}/{path} HTTP/1.1\r\nProxy-Authorization: Basic {pass}\r\n\r\n"
+        );
+        let mut near = TcpStream::connect(proxy).await.unwrap();
+        near.write_all(head.as_bytes()).await.unwrap();
+        assert_eq!(near.read_u8().await.expect(path), 7);
+        names.is_down.store(true, Relaxed);
+    }
 }
