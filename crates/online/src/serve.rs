@@ -1,6 +1,6 @@
 //! `skidline serve`: the page and the introducer, and the one that `host` starts for its link.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, ErrorKind::AddrInUse, Read};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::process::{Child, Stdio};
@@ -8,8 +8,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use skidline_net::fresh_key;
 use skidline_terminal::say;
-use skidline_webrtc::{Endpoint, IceServer, Introducer};
+use skidline_webrtc::{Endpoint, IceServer, Introducer, Meeting};
 
 use crate::detached;
 
@@ -17,6 +18,8 @@ use crate::detached;
 const IDLE: Duration = Duration::from_secs(15);
 /// How often a host looks whether it is still there.
 const LOOK: Duration = Duration::from_secs(1);
+/// How long whatever has the port gets to show that it is such a server.
+const GREETING: Duration = Duration::from_secs(5);
 const ANNOUNCEMENT: &str = "The page is at ";
 const NOT_BUILT: &str = "the page for browsers is not built: `cargo page` builds it";
 
@@ -107,11 +110,7 @@ pub fn serve(ServeArgs { server, until_idle }: ServeArgs) -> Result<()> {
     let ice_servers = server.ice.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
     let listener = TcpListener::bind(server.listen);
     let listener = listener.with_context(|| format!("can't listen on {}", server.listen))?;
-    let mut address = listener.local_addr()?;
-    if address.ip().is_unspecified() {
-        address.set_ip(own_address());
-    }
-    say!("{ANNOUNCEMENT}http://{address}");
+    say!("{ANNOUNCEMENT}{}", url_of(listener.local_addr()?));
     Ok(Introducer { page, ice_servers, until_idle: until_idle.then_some(IDLE) }.serve(listener)?)
 }
 
@@ -134,6 +133,13 @@ impl LinkArgs {
             return Ok(Some(address.into()));
         }
         child.stderr.take().map(|mut it| it.read_to_string(&mut said)).transpose()?;
+        // That of a host who crashed stays for as long as anyone waits in it.
+        let url = url_of(own.listen);
+        let is_taken = TcpListener::bind(own.listen).is_err_and(|it| it.kind() == AddrInUse);
+        if is_taken && has_an_introducer(&url)? {
+            say!("The link uses the server that is at {url} already, with its own page and --ice.");
+            return Ok(Some(url));
+        }
         bail!("the link's server did not start: {}", said.trim())
     }
 
@@ -152,6 +158,21 @@ impl LinkArgs {
             }
         });
     }
+}
+
+fn has_an_introducer(url: &str) -> Result<bool> {
+    let visitor = Endpoint::open(fresh_key(), &Meeting::new(url, "porch"))?;
+    Ok((0..100).any(|_| {
+        thread::sleep(GREETING / 100);
+        visitor.is_introduced()
+    }))
+}
+
+fn url_of(mut address: SocketAddr) -> String {
+    if address.ip().is_unspecified() {
+        address.set_ip(own_address());
+    }
+    format!("http://{address}")
 }
 
 /// Where the others on this machine's network reach it.
