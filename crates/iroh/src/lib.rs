@@ -11,6 +11,7 @@ mod links;
 mod mesh;
 mod node;
 mod path_guard;
+mod punch;
 mod quic;
 mod tunnel;
 mod worker;

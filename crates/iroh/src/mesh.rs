@@ -1,6 +1,7 @@
 //! The transport: a connection to each other seat, dialled again whenever it is lost.
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::node::RACE_ALPN;
 use crate::tunnel::Mending;
-use crate::{Links, Node};
+use crate::{Links, Node, punch};
 
 /// The pause between dials. The higher seat of a pair begins with one, so usually only one dials.
 const REDIAL: Duration = Duration::from_millis(200);
@@ -40,9 +41,16 @@ impl Mesh {
         let me = me.ok_or_else(|| io::Error::other("the node's key is not in the roster"))?;
         let (links, mut tasks) = (Arc::<Links>::default(), JoinSet::new());
         tasks.spawn_on(answer(links.clone(), roster.clone(), node.racers.clone()), node.runtime());
+        if !node.is_relay_only() {
+            let open = addresses.iter().filter(|it| it.ip_addrs().next().is_some());
+            let open = open.filter_map(|it| seat_of(roster, it.id)).collect();
+            let punches = punch::again(links.clone(), open, node.endpoint.clone(), node.relays());
+            tasks.spawn_on(punches, node.runtime());
+        }
+        let own = addresses.iter().find(|it| it.id == node.endpoint.id());
         for address in addresses {
             if let Some(seat) = seat_of(roster, address.id).filter(|&seat| seat != me) {
-                let address = node.safe_to_dial(address.clone());
+                let address = node.safe_to_dial(with_loopback(address, own));
                 let has_relay = address.relay_urls().next().is_some();
                 tasks.spawn_on(tell_of_no_path(links.clone(), seat, has_relay), node.runtime());
                 let dial = dial(
@@ -63,6 +71,13 @@ impl Mesh {
     pub fn links(&self) -> Arc<Links> {
         self.links.clone()
     }
+}
+
+/// A seat that had one of this node's `own` addresses may be on this machine, and so outlasts that address.
+fn with_loopback(its: &EndpointAddr, own: Option<&EndpointAddr>) -> EndpointAddr {
+    let is_own = |ip| own.is_some_and(|own| own.ip_addrs().any(|it| it.ip() == ip));
+    let shared = its.ip_addrs().filter(|it| it.is_ipv4() && is_own(it.ip()));
+    shared.fold(its.clone(), |all, it| all.with_ip_addr((Ipv4Addr::LOCALHOST, it.port()).into()))
 }
 
 fn seat_of(roster: &Roster, id: EndpointId) -> Option<Seat> {

@@ -16,9 +16,9 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::time::{sleep, timeout};
 
 use crate::path_guard::PathGuard;
-use crate::quic;
 use crate::tunnel::{self, Mending};
 use crate::worker::Worker;
+use crate::{punch, quic};
 
 pub(crate) const RACE_ALPN: &[u8] = b"skidline/race/1";
 const LOBBY_ALPN: &[u8] = b"skidline/lobby/1";
@@ -154,10 +154,14 @@ impl Node {
     ///
     /// With [`Relay::Public`], call [`reach_relay`](Node::reach_relay) first.
     pub fn address(&self) -> EndpointAddr {
+        let mut address = self.endpoint.addr();
+        for decoy in punch::DECOYS {
+            address.addrs.remove(&TransportAddr::Ip(decoy.into()));
+        }
         match &self.relay {
             // The endpoint names its relay only once it has got through, which may be too late.
-            Relay::At { url, .. } => self.endpoint.addr().with_relay_url(url.clone()),
-            Relay::None | Relay::Public => self.endpoint.addr(),
+            Relay::At { url, .. } => address.with_relay_url(url.clone()),
+            Relay::None | Relay::Public => address,
         }
     }
 
@@ -181,6 +185,10 @@ impl Node {
     /// Whether it was made by [`bind_relay_only`](Node::bind_relay_only).
     pub fn is_relay_only(&self) -> bool {
         self.confidants.is_some()
+    }
+
+    pub(crate) fn relays(&self) -> RelayMap {
+        self.relay.mode().relay_map()
     }
 
     /// A rival could name a relay of its own, only to see who connects to it.

@@ -31,6 +31,9 @@ use sockets::Sockets;
 
 /// The longest sleep. A timer that another thread has set in between is late by at most this.
 const NAP: Duration = Duration::from_millis(25);
+/// A socket gets a rest after this many in a row.
+const MOST_FAILED_READS: usize = 64;
+const REST: Duration = Duration::from_millis(3);
 const REDIAL: Duration = Duration::from_millis(500);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The introducer pings three times in this.
@@ -83,6 +86,7 @@ impl Station {
             runtime.spawn(read(shared.clone(), reader));
         }
         runtime.spawn(keep_time(shared.clone()));
+        runtime.spawn(look_for_addresses(shared.clone()));
         runtime.spawn(stay_introduced(shared.clone(), meeting.socket_url()));
         let (alive, dropped) = oneshot::channel();
         std::thread::Builder::new()
@@ -152,10 +156,17 @@ impl Board {
 
 async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()> {
     let (local, socket) = (socket.local_addr()?, UdpSocket::from_std(socket)?);
-    let mut buffer = [0; 2048];
+    let (mut buffer, mut failed_reads) = ([0; 2048], 0);
     loop {
         // Windows reports here that an earlier datagram found no port.
-        let Ok((length, source)) = socket.recv_from(&mut buffer).await else { continue };
+        let Ok((length, source)) = socket.recv_from(&mut buffer).await else {
+            failed_reads = (failed_reads + 1) % MOST_FAILED_READS;
+            if failed_reads == 0 {
+                sleep(REST).await;
+            }
+            continue;
+        };
+        failed_reads = 0;
         let mut is_for_the_race = false;
         shared.act(|board| {
             board.handle_datagram(source, local, &buffer[..length]);
@@ -173,6 +184,22 @@ async fn keep_time(shared: Arc<Shared>) {
         let mut wake = Instant::now() + NAP;
         shared.act(|board| wake = board.handle_time(wake));
         tokio::time::sleep_until(wake.into()).await;
+    }
+}
+
+/// A link may have fallen silent because this machine has a new address, and the introducer with it.
+async fn look_for_addresses(shared: Arc<Shared>) {
+    loop {
+        sleep(REDIAL).await;
+        if lock(&shared.board).lacks_a_link(now()) {
+            bind_new(&shared);
+        }
+    }
+}
+
+fn bind_new(shared: &Arc<Shared>) {
+    for reader in lock(&shared.board).context.bind_new().unwrap_or_default() {
+        tokio::spawn(read(shared.clone(), reader));
     }
 }
 
@@ -196,9 +223,7 @@ async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::er
     let dial = connect_async_with_config(url, Some(config), true);
     let (mut socket, _) = timeout(DIAL_TIMEOUT, dial).await??;
     // The last connection may have been lost because this machine has moved to another network.
-    for reader in lock(&shared.board).context.bind_new().unwrap_or_default() {
-        tokio::spawn(read(shared.clone(), reader));
-    }
+    bind_new(shared);
     let (mut heard, mut is_first) = (Instant::now(), true);
     let mut looks = interval(REDIAL / 2);
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -244,6 +244,10 @@ impl<C: Connection> Switchboard<C> {
         self.peers.values().all(|it| it.role == Role::Stranger)
     }
 
+    pub fn lacks_a_link(&self, now: Time) -> bool {
+        self.peers.values().any(|it| it.role > Role::Stranger && !it.is_linked(now))
+    }
+
     /// Takes in what the connections have for it, and dials or gives up where that is due.
     pub fn tick(&mut self, now: Time) {
         let mut letters = Vec::new();
@@ -262,8 +266,7 @@ impl<C: Connection> Switchboard<C> {
             }
             letters.extend(peer.attempt.as_mut().and_then(|it| Some((key, it.poll_letter(now)?))));
         }
-        let is_needed = self.wants_no_link()
-            || self.peers.values().any(|it| it.role > Role::Stranger && !it.is_linked(now));
+        let is_needed = self.wants_no_link() || self.lacks_a_link(now);
         let (heard, asked) = &mut self.introducer;
         if is_needed && self.is_introduced && asked.is_none() && now - *heard > REPEAT {
             *asked = Some(now);

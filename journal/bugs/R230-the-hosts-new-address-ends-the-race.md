@@ -1,0 +1,22 @@
+# R230. The host's new address ends the race for everyone
+
+**State:** fixed. **Found by:** a tester.
+
+## How it showed
+A host with the link's server on its own machine got a new address. With no relay it lost even its own bots. With a relay and four guests by the link it was four against four. Nobody had a result, in 5 runs of 5.
+
+## Cause
+We took a card's addresses to stay good for the seats of one machine, and the introducer's for all. A WebRTC link was only ever mended through the introducer, which had moved with the host.
+
+## Fix
+- A seat that had one of this node's own addresses is also dialled on loopback (`crates/iroh/src/mesh.rs`).
+- A native WebRTC endpoint that lacks a link looks for new addresses twice a second, and gives them to the connections that it has. If either end of a silent link turns up at a new address, the old one is given up, so ICE moves at once and not after 75 s
+  (`crates/webrtc/src/native/connection.rs`). That takes no introducer.
+
+The link still names the old address. So a guest by the link who reloads or restarts after the move can't come back, as with any introducer that is gone. No browser was tried as the guest.
+
+## Tests
+`host_moved` in `.ci/nat`, which has both parts.
+
+## Cost
+A list of the machine's addresses twice a second while a link is down.
