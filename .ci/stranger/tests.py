@@ -217,10 +217,10 @@ async def a_second_ticket_unhides_nobody_whose_key_cannot_be_read_either():
     await other.says("which would learn your address")
 
 
-def preload(name):
+def preloading(name):
     source, shim = os.path.join(os.path.dirname(__file__), f"{name}.c"), OUT / f"{name}.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
-    os.environ["LD_PRELOAD"] = str(shim)
+    return f"{os.environ['LD_PRELOAD']} {shim}"
 
 
 @test
@@ -230,7 +230,7 @@ async def a_second_ticket_unhides_nobody_whose_folder_cannot_be_listed():
     for pattern in ("guest/*/relay-only", "guest/*/*/relay-only", "guest/*/*/key"):
         make_unreadable(pattern)
     os.environ["UNLISTED"] = note.parent.name
-    preload("unlisted")
+    os.environ["LD_PRELOAD"] = preloading("unlisted")
     with socket.create_server(("127.0.0.1", 3341)) as spy:
         is_dialled = lambda: select.select([spy], [], [], 0)[0]
         other = player("other", "join", other_relay, data="guest")
@@ -244,9 +244,9 @@ async def a_second_ticket_unhides_nobody_whose_folder_cannot_be_listed():
 @test
 async def one_who_never_hid_is_let_in_though_the_disk_looks_up_no_note():
     ticket = await player("host", "host", "--no-relay", "--no-link").says(TICKET)
-    preload("mute")
+    usual, os.environ["LD_PRELOAD"] = os.environ["LD_PRELOAD"], preloading("mute")
     guest = player("guest", "join", ticket)
-    del os.environ["LD_PRELOAD"]
+    os.environ["LD_PRELOAD"] = usual
     await guest.says("In the lobby")
 
 
@@ -310,9 +310,9 @@ async def a_player_far_from_its_relay_outlasts_an_outage():
     await asyncio.sleep(9.5)
     nft("delete table ip cut")
     # A slow strike opens the window late and can save the seat by luck, so it must also be heard in what is left of 10.2 s.
-    mended = len(hosting.text())
+    # This sleep and the line's delays are on one clock, so it counts round trips however busy the machine is.
     await asyncio.sleep(0.7)
-    is_heard = re.search("[1-3] relayed", hosting.text()[mended:])
+    is_heard = re.search("(?s) 0 relayed.* [1-3] relayed", hosting.text()[since:])
     assert await is_back_in_time(hosting, since) and is_heard, "known issue D54"
 
 
@@ -346,20 +346,23 @@ async def a_relay_that_is_down_behind_a_front_that_answers_is_dialled_at_a_stead
     assert await keeps_dialling(b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n"), "known issue D58"
 
 
-@known_issue
+@test
 async def a_relay_that_is_down_behind_a_front_that_holds_the_call_is_dialled_at_a_steady_pace():
-    assert await keeps_dialling(None), "known issue D58"
+    assert await keeps_dialling(None)
 
 
 @known_issue
 async def a_player_whose_router_forgets_its_relay_comes_back_on_any_system():
-    source, shim = os.path.join(os.path.dirname(__file__), "not-linux.c"), OUT / "not-linux.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
-    hosting, guest = await race_behind_a_relay("env", f"LD_PRELOAD={shim}")
-    sockets = subprocess.check_output(["ss", "-Htnp", "dport = :3340"], text=True)
-    ports = ",".join(re.findall(rf":(\d+) .*pid={guest.pid},", sockets))
+    hosting, guest = await race_behind_a_relay("env", f"LD_PRELOAD={preloading('not-linux')}")
+    sockets = lambda: subprocess.check_output(["ss", "-Htnp", "dport = :3340"], text=True)
+    in_use = lambda: set(re.findall(rf":(\d+) .*pid={guest.pid},", sockets()))
+    forgotten = in_use()
+    ports = ",".join(forgotten)
     since = len(hosting.text())
     nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; tcp sport {{ {ports} }} drop; tcp dport {{ {ports} }} drop; }}; }}")
+    # iroh's own ping gives the connection up after 15 s, which saves the seat only if its strike is slow.
+    await asyncio.sleep(9)
+    assert not forgotten & in_use(), "known issue D54: it keeps the forgotten connection"
     assert await is_back_in_time(hosting, since), "known issue D54"
 
 
@@ -771,6 +774,24 @@ async def a_hosts_link_outlasts_its_server():
     os.kill(server, signal.SIGKILL)
     await until("another server is there", lambda: set(processes("serve")) - {server}, seconds=30)
     await player("guest", "join", link).says("In the lobby")
+
+
+@test
+async def a_host_that_crashed_hosts_anew_at_the_same_port():
+    flags = ["--no-relay", "--listen=127.0.0.1:27080", "--page", OUT / "page"]
+    first = player("first", "host", *flags)
+    waiting = await Guest(await first.says(LINK)).enter()
+    first.crash()
+    link = await player("second", "host", *flags).says(LINK)
+    await player("guest", "join", link).says("In the lobby")
+    await waiting.socket.close()
+
+
+@test
+async def a_host_gives_no_link_to_a_port_that_something_else_has():
+    with socket.create_server(("127.0.0.1", 27080)):
+        hosting = player("host", "host", "--no-relay", "--listen=127.0.0.1:27080", "--page", OUT / "page")
+        await hosting.says("the link's server did not start.*in use")
 
 
 @test

@@ -1,0 +1,22 @@
+# C401. A crash could pass the tests behind routers, and luck could fail them
+
+**State:** fixed. **Found by:** a review.
+
+## How it showed
+`cones` in `.ci/nat` lost a bot, and no log said why. A test whose race could do without the seat would have passed. Three other tests rested on a sleep or on iroh's timers.
+
+## Cause
+A bot's error output goes nowhere, and only its player can see how it ended.
+
+## Fix
+`.ci/nat` and `.ci/strangers` preload `.ci/witness.c` into every process. It keeps each one's error output and any fatal signal, and a panic or an abort fails the test.
+
+- `deserted` waits for a certified checkpoint, as well as for its 4 s.
+- `cones` empties the log before its cut. A slow second rule could let the line that it waits for be printed first, and erased.
+- The expected failures of [D54](D54-a-cut-behind-the-relay.md) now demand more, so that luck can't meet them: that a forgotten connection is given up within 9 s, and that a far seat is heard anew after all its links were lost.
+
+## Tests
+`moved` in `.ci/nat`, on the last release, fails with the panic's message.
+
+## Cost
+Both need a C compiler.
