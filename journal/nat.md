@@ -15,7 +15,7 @@ All of `skidline` takes 232 s. The options:
 | **a second program, which `host` and `join` hand over to** | `cargo run` and `cargo test` build none of iroh; `cargo build` builds both |
 
 The costs: `cargo run --release -- host` on a fresh clone stops with a line that says what to build, and
-the two crates have no unit tests, since one would make `cargo test` build iroh. `.ci/nat` is their test.
+the two crates at first had no unit tests, since one would make `cargo test` build iroh.
 
 ## Congestion control
 
@@ -40,7 +40,7 @@ The session keeps to its own upload budget, so nothing is lost by turning QUIC's
 
 ## What the tests showed
 
-`.ci/nat` runs its races at once, in about 30 s: cone NAT, symmetric NAT, both with 5% loss, no relay, and a closed output.
+`.ci/nat` began with five races, run at once in about 30 s: cone NAT, symmetric NAT, both with 5% loss, no relay, and a closed output.
 
 - Between cones all 7 links were direct. Between symmetric NATs every link that left the home was relayed.
 - When the direct path was cut in mid-race, the relay took over and all eight finished, but the side with three
@@ -54,6 +54,8 @@ The session keeps to its own upload budget, so nothing is lost by turning QUIC's
 Not tested: the public relays, IPv6, and routers other than Linux's. Port mapping (UPnP) is off.
 
 ## Fewer acknowledgements
+
+**This was undone,** since it let anyone abort a player: see [lost-paths.md](lost-paths.md).
 
 QUIC acknowledges every second packet, and at once after a gap. Most of those go in packets of their own, about 115 kbit/s of a `metro` player's 521. No datagram is ever resent, so each end now
 asks for one in 20 packets or 250 ms, and for none after a gap. `noq` holds none for over a round trip or 25 ms, whichever is longer, so near links gain nothing.

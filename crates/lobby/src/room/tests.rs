@@ -289,3 +289,14 @@ fn a_rejoiner_stays_for_as_long_as_its_race_keeps_its_seat() {
         assert_ne!(advice, Advice::MoveOn, "known issue D28: it goes after {second} s");
     }
 }
+
+#[test]
+#[should_panic = "known issue D324"]
+fn a_name_that_only_looks_like_anothers_is_told_apart() {
+    let mut room = started(&[false; 2]);
+    room.advance(Time(1), false);
+    let Notice::Start(mut card) = room.notice(&player(0, false).key) else { panic!("no card") };
+    // The second begins with a Cyrillic letter.
+    (card.players[0].name, card.players[1].name) = ("Ann".into(), "\u{410}nn".into());
+    assert_eq!(card.names().0[0], "Ann (0)", "known issue D324");
+}

@@ -30,7 +30,7 @@ pub struct Table {
     pub loses: fn(usize, usize, u64) -> bool,
     roster: Roster,
     pub now: Time,
-    in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
+    pub in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
 }
 
 impl Table {

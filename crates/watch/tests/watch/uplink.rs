@@ -141,3 +141,19 @@ fn stall_beside_a_crowd() {
         );
     }
 }
+
+/// That is 5,000 datagrams a second.
+#[test]
+#[should_panic = "known issue D321"]
+fn a_feed_withstands_the_flood_that_a_race_does() {
+    let plan = plan(4, 24, "");
+    let mut stadium = Stadium::new(&plan);
+    stadium.admit(at(0.0), [0], &Options::default());
+    let mut stranger = stadium.port(1000);
+    stadium.run(|_, now| {
+        if (at(3.0)..at(20.0)).contains(&now) {
+            (0..83).for_each(|_| stranger.send(address(0), b"junk"));
+        }
+    });
+    assert_eq!(stadium.fans[0].stalled, 0, "known issue D321");
+}
