@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 use skidline_sync::RaceResult;
 
+use crate::lookup::{is_there, read_plain_file};
+
 /// Stores `bytes` at `path`, whose folder must exist. A kill, a power cut or a full disk leaves the old
 /// file or the new one, and once this returns it is the new one. Several processes may do it at once.
 ///
@@ -36,18 +38,27 @@ pub fn save_result(path: &Path, result: &RaceResult) -> io::Result<()> {
     write_durably(path, result.to_json().as_bytes())
 }
 
-/// Before `path` is replaced, copies what it has to `NAME.earlier-N`, if that `is_wanted`.
+/// Writes what a command has made, and can make again, to a file of the user's choosing. Whatever else is there is
+/// [kept](keep_earlier), unless it `is_own`: the same command's earlier output.
+pub fn write_output(
+    path: &Path,
+    bytes: &[u8],
+    is_own: impl FnOnce(&[u8]) -> bool,
+) -> io::Result<()> {
+    keep_earlier(path, |found| found != bytes && !is_own(found))?;
+    fs::write(path, bytes)
+}
+
+/// Before `path` is replaced, copies what it has to `NAME.earlier-N`, if that `is_wanted` and no such copy has it yet.
 pub fn keep_earlier(path: &Path, is_wanted: impl FnOnce(&[u8]) -> bool) -> io::Result<()> {
-    if path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
-        let found = fs::read(path)?;
-        if is_wanted(&found) {
-            let mut places =
-                (1..).map(|it: u64| path.with_added_extension(format!("earlier-{it}")));
-            write_with(
-                as_private_as(path)?,
-                &places.find(|it| !it.exists()).expect("the numbers have no end"),
-                &found,
-            )?;
+    let Some(found) = read_plain_file(path)?.filter(|it| !it.is_empty() && is_wanted(it)) else {
+        return Ok(());
+    };
+    for place in (1..).map(|it: u64| path.with_added_extension(format!("earlier-{it}"))) {
+        if !is_there(&place)? {
+            return write_with(as_private_as(path)?, &place, &found);
+        } else if read_plain_file(&place).is_ok_and(|it| it.as_ref() == Some(&found)) {
+            break;
         }
     }
     Ok(())

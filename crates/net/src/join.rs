@@ -16,7 +16,7 @@ pub enum JoinError {
     /// [passed on](crate::Saved::pass_on) first, which can take 11 s.
     #[error("the race is over, and its result is in the data folder")]
     AlreadyOver(Box<Statement>),
-    /// The data folder has a result that may be this race's, of a version that this program can't read.
+    /// The data folder has a result that may be this race's, and either the disk or this version of the program can't read it.
     #[error(transparent)]
     UnreadableResult(#[from] FileError),
     /// This is a second launch, and the first is still racing. Nothing has been sent.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::DataFolder;
 use crate::chore::Chore;
-use crate::data_folder::read_plain_file;
+use crate::lookup::read_plain_file;
 
 /// The file has one of these for each race, oldest first.
 const SPIKY: u8 = b'x';
@@ -47,7 +47,7 @@ impl LineRecord {
 }
 
 fn races(path: &Path) -> Vec<u8> {
-    let mut races = read_plain_file(path).unwrap_or_default();
+    let mut races = read_plain_file(path).ok().flatten().unwrap_or_default();
     races.retain(|it| [SPIKY, CALM].contains(it));
     races.split_off(races.len().saturating_sub(KEPT))
 }

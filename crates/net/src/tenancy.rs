@@ -1,30 +1,39 @@
 //! One process's writes to a data folder that other processes, of any race, may be using too.
 //!
 //! The race that came last has the folder, and `race.json` says so. It moves the files of the one before to
-//! `earlier-N/`, and a process of that race which is still alive goes on there. Nobody waits for anybody, since
-//! any process may be stopped for good at any moment. Instead there are two rules.
+//! `earlier-N/`, and a process of that race which is still alive goes on there. Nobody needs anybody else, since
+//! any process may be stopped for good at any moment. Instead there are three rules.
 //!
-//! - A file is replaced only by a newer copy of itself. Anything else is moved to a new `earlier-N/`.
+//! - A file is replaced only by a newer copy of itself, from the same seat. Anything else is moved to a new `earlier-N/`.
 //! - A writer makes its partial file, and then checks that the folder is still its own. Whoever changes
 //!   `race.json` then removes the partial files. So a late rename fails, and is tried again.
+//!   A partial file that is a whole paper is copied first, since its writer may be dead.
+//! - A mover opens a [`Door`], and then checks that the file is still one to move. Whoever writes `race.json`
+//!   then shuts the doors. So a late move fails too.
 
-use std::fs::{self, File};
+mod door;
+
+use std::ffi::OsStr;
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use skidline_sync::{Abandonment, Divergence, LateProof, RaceResult, Replay, Roster, Rulings};
 
-use crate::data_folder::{
-    ABANDONMENT, DIVERGED, Owner, PROOF, REPLAY, RESULT, RULINGS, read_plain_file,
-};
+use crate::data_folder::{Owner, is_receipt};
 use crate::durable::{
     own_partial, sync_folder, sync_found, sync_name, write_durably, write_synced,
 };
-use crate::{DataFolder, decode_text};
+use crate::lookup::{is_plain_file, is_there, list_folder, read_plain_file};
+use crate::{DataFolder, RaceFile, decode_text};
+use door::Door;
 
 /// How often a write begins again because the folder changed hands under it.
-const TRIES: usize = 8;
+const TRIES: u32 = 8;
+/// How long its second try waits for another writer. Each later one waits about twice as long.
+const TURN: Duration = Duration::from_millis(250);
 
 /// All of its methods wait for the disk. A clone is the same tenancy.
 #[derive(Clone)]
@@ -54,24 +63,31 @@ impl Tenancy {
         let own = Owner::of(&self.roster);
         self.folder.make()?;
         let mut owner = self.folder.owner()?;
-        let is_own = |it: &DataFolder| it.owner().is_ok_and(|it| it.as_ref() == Some(&own));
-        let earlier = || self.folder.with_earlier().find(is_own);
-        if owner.as_ref() != Some(&own) && (!*has_had_it || owner.is_none() && earlier().is_none())
+        if owner.as_ref() != Some(&own)
+            && (!*has_had_it || owner.is_none() && self.earlier()?.is_none())
         {
-            self.clear()?;
+            self.clear(owner)?;
             // If it has an owner again, that came while this process was stopped, and so later.
             owner = self.folder.owner()?;
             if owner.is_none() {
                 claim(self.folder.clone(), &self.roster)?;
-                self.remove_partials()?;
+                Door::all(&self.folder)?.into_iter().try_for_each(Door::shut)?;
+                self.remove_partials(None)?;
                 owner = Some(own.clone());
             }
         }
         *has_had_it = true;
-        match owner.as_ref() == Some(&own) {
-            true => Ok(self.folder.clone()),
-            false => earlier().map_or_else(|| claim(self.make_earlier()?, &self.roster), Ok),
+        if owner == Some(own) {
+            return Ok(self.folder.clone());
         }
+        self.earlier()?.map_or_else(|| claim(make_earlier(&self.folder)?, &self.roster), Ok)
+    }
+
+    /// Where a later race has moved this one.
+    fn earlier(&self) -> io::Result<Option<DataFolder>> {
+        let own = Some(Owner::of(&self.roster));
+        // If its label can't be read, a new folder is better than none.
+        Ok(self.folder.with_earlier()?.into_iter().find(|it| it.owner().is_ok_and(|it| it == own)))
     }
 
     pub fn save_result(&self, result: &RaceResult) -> io::Result<()> {
@@ -85,15 +101,17 @@ impl Tenancy {
         })
     }
 
-    /// Stores `record`, unless one of this race is there that reaches as far. A process that
+    /// Stores `record`, unless its seat has one there that reaches as far. A process that
     /// restarts into a race with no quorum may be handed the same evidence, but did not see who went.
     pub fn save_abandonment(&self, record: &Abandonment) -> io::Result<()> {
-        let progress = |it: &Abandonment| it.verify(&self.roster).ok().map(|it| it.progress());
+        let signed = |it: &Abandonment| {
+            it.verify(&self.roster).ok().map(|it| (it.account.seat, it.progress()))
+        };
         self.store(DataFolder::abandonment_path, record.to_json().as_bytes(), |found| {
-            match Abandonment::from_json(found).ok().as_ref().and_then(progress) {
-                None => Found::MoveAside,
-                found if found >= progress(record) => Found::Keep,
-                Some(_) => Found::Replace,
+            match (Abandonment::from_json(found).ok().as_ref().and_then(signed), signed(record)) {
+                (Some(found), Some(new)) if found.0 == new.0 && found.1 >= new.1 => Found::Keep,
+                (Some(found), Some(new)) if found.0 == new.0 => Found::Replace,
+                _ => Found::MoveAside,
             }
         })
     }
@@ -110,14 +128,21 @@ impl Tenancy {
         })
     }
 
+    /// Stores `rulings`, unless as many are there. A race has one log, so the longer has all of the shorter.
     pub fn save_rulings(&self, rulings: &Rulings) -> io::Result<()> {
-        self.store(DataFolder::rulings_path, &serde_json::to_vec(rulings)?, |_| Found::Replace)
+        self.store(DataFolder::rulings_path, &serde_json::to_vec(rulings)?, |found| {
+            match serde_json::from_str::<Rulings>(found) {
+                Ok(found) if found.height() >= rulings.height() => Found::Keep,
+                Ok(_) => Found::Replace,
+                Err(_) => Found::MoveAside,
+            }
+        })
     }
 
     pub fn save_divergence(&self, divergence: &Divergence) -> io::Result<()> {
         let save = |whose, state: &[u8]| {
             let path = |home: &DataFolder| home.divergence_path(divergence.frame, whose);
-            self.store(path, state, |_| Found::Replace)
+            self.store(path, state, |_| Found::MoveAside)
         };
         save("own", &divergence.own)?;
         divergence.certified.iter().try_for_each(|state| save("certified", state))
@@ -125,7 +150,7 @@ impl Tenancy {
 
     /// Opens the replay that begins with `first_lines`, to go on from any earlier process in the same race.
     pub fn open_replay(&self, first_lines: &[u8]) -> io::Result<File> {
-        self.at_home(|home| {
+        self.at_home(|home, _| {
             let path = home.replay_path();
             if let Some(found) = read_unless_empty(&path)? {
                 let replays = Replay::parse(&found).ok().zip(Replay::parse(first_lines).ok());
@@ -147,25 +172,39 @@ impl Tenancy {
         bytes: &[u8],
         judge: impl Fn(&str) -> Found,
     ) -> io::Result<()> {
-        self.at_home(|home| {
+        let judge = |found: &[u8]| match found == bytes {
+            true => Found::Keep,
+            false => judge(&decode_text(found).unwrap_or_default()),
+        };
+        self.at_home(|home, patience| {
             let path = path_in(home);
+            let says_more = |found: &[u8]| match judge(found) {
+                Found::Replace => false,
+                // Two copies of a result differ only in who has signed.
+                Found::Keep => found != bytes && path != home.result_path(),
+                Found::MoveAside => true,
+            };
             // The usual name is for one writer at a time, and spares the folder a file for each kill.
             let mut options = File::options();
             let turn =
                 options.read(true).append(true).create(true).open(home.path().join("lock"))?;
-            let partial = match turn.try_lock() {
-                Ok(()) => path.with_added_extension("partial"),
-                Err(_) => own_partial(&path),
+            let partial = match locks_within(&turn, patience) {
+                true => path.with_added_extension("partial"),
+                false => own_partial(&path),
             };
+            self.rescue(&partial, None, says_more)?;
             write_synced(&partial, bytes)?;
             // Another process of this race may have been stopped just before its rename. It must judge again.
-            if partial.exists() {
+            if is_there(&partial)? {
                 let rivals = files(home, is_partial)?.into_iter();
                 let mut rivals =
                     rivals.filter(|it| *it != partial && it.file_prefix() == path.file_prefix());
-                rivals.try_for_each(|it| unless_gone(fs::remove_file(it)))?;
+                rivals.try_for_each(|it| {
+                    self.rescue(&it, None, says_more)?;
+                    unless_gone(fs::remove_file(it))
+                })?;
             }
-            match read_unless_empty(&path)?.map(|it| judge(&decode_text(&it).unwrap_or_default())) {
+            match read_unless_empty(&path)?.map(|it| judge(&it)) {
                 Some(Found::Keep) => {
                     return unless_gone(fs::remove_file(partial)).and_then(|()| sync_found(&path));
                 }
@@ -179,10 +218,11 @@ impl Tenancy {
     }
 
     /// Does `work` in this race's home, and again if a newcomer has taken that away.
-    fn at_home<T>(&self, work: impl Fn(&DataFolder) -> io::Result<T>) -> io::Result<T> {
-        let attempt = || self.home().and_then(|home| work(&home));
+    /// From then on it is given time to wait for its turn, or two writers could undo each other at every try.
+    fn at_home<T>(&self, work: impl Fn(&DataFolder, Duration) -> io::Result<T>) -> io::Result<T> {
+        let attempt = |nth: u32| self.home().and_then(|home| work(&home, TURN * ((1 << nth) - 1)));
         let is_final = |it: &io::Result<T>| !it.as_ref().is_err_and(is_gone);
-        (1..TRIES).map(|_| attempt()).find(is_final).unwrap_or_else(attempt)
+        (0..TRIES - 1).map(attempt).find(is_final).unwrap_or_else(|| attempt(TRIES - 1))
     }
 
     fn still_has(&self, home: &DataFolder) -> io::Result<()> {
@@ -195,63 +235,117 @@ impl Tenancy {
     fn move_aside_from(&self, home: &DataFolder, file: &Path) -> io::Result<()> {
         // If not, the file is a newcomer's, and in its place.
         self.still_has(home)?;
-        let aside = self.make_earlier()?;
-        move_to(&aside, file)?;
-        sync_folder(aside.path())
+        let door = Door::open(&self.folder)?;
+        let moved = self.still_has(home).and_then(|()| door.pass(file));
+        moved.and(door.shut())
     }
 
-    /// Moves whatever race is in the folder to a new `earlier-N/`.
-    fn clear(&self) -> io::Result<()> {
-        if !self.folder.owner_path().is_file() && files(&self.folder, is_of_a_race)?.is_empty() {
+    /// Moves whatever race is in the folder, which was seen to be `owner`'s, to an `earlier-N/`.
+    fn clear(&self, owner: Option<Owner>) -> io::Result<()> {
+        let label = self.folder.owner_path();
+        if is_plain_file(&label)? {
+            let door = Door::open(&self.folder)?;
+            if self.folder.owner()? != owner {
+                return door.shut();
+            }
+            unless_gone(door.pass(&label))?;
+        }
+        // If it has a label again, this process has been stopped, and the files are a later one's.
+        while !is_plain_file(&label)? {
+            let door = Door::of_the_takeover(&self.folder)?;
+            let Some(file) = files(&self.folder, is_of_a_race)?.pop() else {
+                self.remove_partials(door.as_ref().map(Door::leads_to))?;
+                // One of them may have been renamed just in time.
+                if files(&self.folder, is_of_a_race)?.is_empty() {
+                    return door.map_or(Ok(()), |it| sync_folder(it.leads_to().path()));
+                }
+                continue;
+            };
+            let door = door.map_or_else(|| Door::open(&self.folder), Ok)?;
+            if !is_plain_file(&label)? {
+                unless_gone(door.pass(&file))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Any paper among them goes to `aside`.
+    fn remove_partials(&self, aside: Option<&DataFolder>) -> io::Result<()> {
+        files(&self.folder, is_partial)?.iter().try_for_each(|it| {
+            self.rescue(it, aside, |_| true)?;
+            unless_gone(fs::remove_file(it))
+        })
+    }
+
+    /// Copies a `partial` file that is a whole paper, and `is_wanted`, to `aside` or else to a new `earlier-N/`.
+    fn rescue(
+        &self,
+        partial: &Path,
+        aside: Option<&DataFolder>,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> io::Result<()> {
+        let Some(kind) = RaceFile::of(partial).filter(|it| it.is_paper()) else { return Ok(()) };
+        let is_whole = |it: &[u8]| serde_json::from_slice::<serde::de::IgnoredAny>(it).is_ok();
+        let Some(paper) = read_plain_file(partial)?.filter(|it| is_whole(it) && is_wanted(it))
+        else {
+            return Ok(());
+        };
+        let has_it = |it: &DataFolder| {
+            read_plain_file(&it.path_of(kind)).is_ok_and(|it| it.as_ref() == Some(&paper))
+        };
+        if self.folder.with_earlier()?.iter().any(has_it) {
             return Ok(());
         }
-        let aside = self.make_earlier()?;
-        move_to(&aside, &self.folder.owner_path())?;
-        self.remove_partials()?;
-        for file in files(&self.folder, is_of_a_race)? {
-            // This process has been stopped, and the files are a later one's.
-            if self.folder.owner_path().is_file() {
-                break;
+        let aside = aside.cloned().map_or_else(|| make_earlier(&self.folder), Ok)?;
+        write_durably(&aside.path().join(free_name(&aside, kind.name().as_ref())?), &paper)
+    }
+}
+
+fn locks_within(file: &File, patience: Duration) -> bool {
+    let began = Instant::now();
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if began.elapsed() < patience => {
+                std::thread::sleep(TURN / 25)
             }
-            move_to(&aside, &file)?;
+            locked => return locked.is_ok(),
         }
-        sync_folder(aside.path())
     }
+}
 
-    fn remove_partials(&self) -> io::Result<()> {
-        files(&self.folder, is_partial)?.iter().try_for_each(|it| unless_gone(fs::remove_file(it)))
-    }
-
-    fn make_earlier(&self) -> io::Result<DataFolder> {
-        let mut number = 0;
-        loop {
-            number += 1;
-            let folder = self.folder.earlier(number);
-            match fs::create_dir(folder.path()) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                made => return made.map(|()| folder),
-            }
+fn make_earlier(top: &DataFolder) -> io::Result<DataFolder> {
+    let mut number = 0;
+    loop {
+        number += 1;
+        let folder = top.earlier(number);
+        match fs::create_dir(folder.path()) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            made => return made.map(|()| folder),
         }
     }
 }
 
 /// The plain files in `folder` that have such a name.
-fn files(folder: &DataFolder, has_name: fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
-    let entries = fs::read_dir(folder.path())?.collect::<io::Result<Vec<_>>>()?;
-    let named = entries.iter().filter(|it| it.file_name().to_str().is_some_and(has_name));
-    Ok(named.map(fs::DirEntry::path).filter(|it| it.is_file()).collect())
+fn files(folder: &DataFolder, has_name: fn(&Path) -> bool) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for path in list_folder(folder.path())? {
+        if has_name(&path) && is_plain_file(&path)? {
+            files.push(path);
+        }
+    }
+    Ok(files)
 }
 
-fn is_of_a_race(name: &str) -> bool {
-    // A league's receipt goes with the paper that it is for.
-    [RESULT, ABANDONMENT, PROOF, REPLAY, RULINGS].contains(&name)
-        || name.ends_with(".receipt.json")
-        || name.starts_with(DIVERGED) && !is_partial(name)
+fn is_of_a_race(path: &Path) -> bool {
+    match RaceFile::of(path) {
+        _ if is_receipt(path) => true,
+        Some(RaceFile::Divergence) => !is_partial(path),
+        kind => kind.is_some_and(|it| path.ends_with(it.name())),
+    }
 }
 
-fn is_partial(name: &str) -> bool {
-    name.ends_with(".partial")
-        && [RESULT, ABANDONMENT, PROOF, RULINGS, DIVERGED].iter().any(|it| name.starts_with(it))
+fn is_partial(path: &Path) -> bool {
+    RaceFile::of(path).is_some() && path.extension().is_some_and(|it| it == "partial")
 }
 
 fn claim(folder: DataFolder, roster: &Roster) -> io::Result<DataFolder> {
@@ -260,13 +354,13 @@ fn claim(folder: DataFolder, roster: &Roster) -> io::Result<DataFolder> {
     write_durably(&folder.owner_path(), format!("{json}\n").as_bytes()).map(|()| folder)
 }
 
-/// Moves `file`, unless someone else has, or its writer has put a later one in `folder` already.
-fn move_to(folder: &DataFolder, file: &Path) -> io::Result<()> {
-    let mut to = folder.path().join(file.file_name().unwrap_or_default());
-    if to.exists() {
-        to.add_extension(crate::fresh_life().to_string());
+/// `name`, or a longer one if its writer has put a later copy in `folder` already.
+fn free_name(folder: &DataFolder, name: &OsStr) -> io::Result<PathBuf> {
+    let mut name = PathBuf::from(name);
+    if is_there(&folder.path().join(&name))? {
+        name.add_extension(crate::fresh_life().to_string());
     }
-    unless_gone(fs::rename(file, to))
+    Ok(name)
 }
 
 fn unless_gone(done: io::Result<()>) -> io::Result<()> {
@@ -279,10 +373,7 @@ fn is_gone(error: &io::Error) -> bool {
 
 /// A file that can't be read is an error, so that it is not overwritten.
 fn read_unless_empty(path: &Path) -> io::Result<Option<Vec<u8>>> {
-    match read_plain_file(path) {
-        Err(error) if is_gone(&error) => Ok(None),
-        read => Ok(Some(read?).filter(|it| !it.is_empty())),
-    }
+    Ok(read_plain_file(path)?.filter(|it| !it.is_empty()))
 }
 
 #[cfg(test)]

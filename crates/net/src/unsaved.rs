@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 /// One of the things that a peer keeps in its [`DataFolder`](crate::DataFolder).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +29,8 @@ pub struct Unsaved {
     pub path: PathBuf,
     /// What went wrong. With `None` the disk has not answered, and may yet.
     pub error: Option<String>,
+    /// The file's text, if it is a result, a record or a proof. Let the player keep it in some other way.
+    pub paper: Option<Arc<str>>,
 }
 
 impl fmt::Display for DataFile {

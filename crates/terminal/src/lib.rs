@@ -20,7 +20,7 @@ pub use log::log_if_asked;
 pub use signal_hook::consts::{SIGINT, SIGTERM};
 pub use stream::never_wait_to_print;
 use stream::{ERR, OUT};
-pub use warnings::Warnings;
+pub use warnings::{Warnings, print_unsaved};
 
 /// As `println!`, but it never panics.
 #[macro_export]

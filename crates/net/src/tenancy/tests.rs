@@ -106,7 +106,8 @@ fn races_that_use_one_folder_all_at_once_lose_no_file() {
         });
     }
     let data = DataFolder::new(folder);
-    let files = data.with_earlier().flat_map(|it| fs::read_dir(it.path()).unwrap());
+    let files =
+        data.with_earlier().unwrap().into_iter().flat_map(|it| fs::read_dir(it.path()).unwrap());
     let files =
         files.map(|it| it.unwrap().path()).filter(|it| !it.to_string_lossy().ends_with("partial"));
     let texts = Vec::from_iter(files.filter_map(|it| fs::read_to_string(it).ok()));
@@ -156,4 +157,69 @@ fn a_late_proof_is_waited_for_and_goes_with_its_race() {
     process(folder.path(), &roster("second"));
     assert_eq!(read(folder.path(), "earlier-1/proof.json"), proof.to_json());
     assert_eq!(data.read_proof(), None);
+}
+
+#[test]
+fn two_seats_each_keep_their_diverged_state() {
+    let (folder, roster) = (tempfile::tempdir().unwrap(), roster("race"));
+    for own in ["one", "two"] {
+        let (frame, certified) = (skidline_sync::Frame(240), Some("right".into()));
+        let divergence = Divergence { frame, own: own.into(), certified };
+        process(folder.path(), &roster).save_divergence(&divergence).unwrap();
+    }
+    let kept = ["earlier-1/diverged-240.own", "diverged-240.own"].map(|it| read(folder.path(), it));
+    assert_eq!(kept, ["one", "two"]);
+    assert!(!folder.path().join("earlier-2").exists(), "the certified state is kept twice");
+}
+
+#[test]
+fn a_whole_paper_in_a_partial_file_outlasts_the_next_write_and_the_next_race() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, path) = (folder.path(), DataFolder::abandonment_path);
+    let first = process(folder, &roster("one"));
+    fs::write(folder.join("abandonment.json.partial"), "[1]").unwrap();
+    first.store(path, b"[2]", |_| Found::MoveAside).unwrap();
+    fs::write(folder.join("result.json.partial"), "[3]").unwrap();
+    fs::write(folder.join("proof.json.partial"), "[torn").unwrap();
+    process(folder, &roster("two"));
+    let kept =
+        ["earlier-1/abandonment.json", "earlier-2/abandonment.json", "earlier-2/result.json"];
+    assert_eq!(kept.map(|it| read(folder, it)), ["[1]", "[2]", "[3]"]);
+    assert!(!folder.join("earlier-2/proof.json").exists());
+}
+
+#[test]
+fn seats_that_save_at_one_moment_each_keep_their_paper() {
+    for _ in 0..10 {
+        let (folder, roster) = (tempfile::tempdir().unwrap(), roster("race"));
+        let papers = ["[0]", "[1]", "[2]", "[3]"];
+        let seats = papers.map(|paper| (process(folder.path(), &roster), paper.as_bytes()));
+        std::thread::scope(|scope| {
+            for (seat, paper) in &seats {
+                scope.spawn(|| {
+                    seat.store(DataFolder::abandonment_path, paper, |_| Found::MoveAside).unwrap()
+                });
+            }
+        });
+        let paths = DataFolder::new(folder.path()).paper_paths().unwrap();
+        let kept = Vec::from_iter(paths.iter().map(|it| fs::read_to_string(it).unwrap()));
+        assert!(papers.iter().all(|&it| kept.contains(&it.into())), "{kept:?}");
+    }
+}
+
+#[test]
+#[cfg(unix)]
+fn a_takeover_that_was_stopped_is_finished_by_the_next_and_moves_nothing_when_it_wakes() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, data) = (folder.path(), DataFolder::new(folder.path()));
+    store(&process(folder, &roster("first")), "first");
+    let stopped = Door::open(&data).unwrap();
+    stopped.pass(&data.owner_path()).unwrap();
+    store(&process(folder, &roster("third")), "third");
+    assert!(stopped.pass(&data.result_path()).is_err());
+    assert_eq!(
+        ["earlier-1/result.json", "result.json"].map(|it| read(folder, it)),
+        ["first", "third"]
+    );
+    assert!(read(folder, "earlier-1/race.json").contains("first"));
 }

@@ -1,11 +1,12 @@
-//! Running a race again with no result, from the files of a player who was removed before the end.
+//! Running a race again with no result, from the files of a player whose race ended without one.
 
 use super::check::{changes, conditions};
 use super::merged::MergedCells;
 use super::{InvalidReplay, Replay};
 use crate::base::game::saved;
 use crate::protocol::log::{Entry, Log};
-use crate::{Change, Frame, Game, Hash, Input, InvalidResult, Roster, Seat, Why};
+use crate::protocol::version::OtherProtocol;
+use crate::{Change, Frame, Game, Hash, Input, InvalidResult, PROTOCOL_VERSION, Roster, Seat, Why};
 
 /// The rulings of a race so far, each with its quorum's signatures. They say which process signs for each seat.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -30,6 +31,11 @@ impl Rulings {
         Rulings { log: log.entries().into() }
     }
 
+    /// How many there are.
+    pub fn height(&self) -> usize {
+        self.log.len()
+    }
+
     /// Verifies them and every input in `files`, and runs the race as [`Replayed::check`](crate::Replayed::check) does.
     pub fn run<G: Game>(
         &self,
@@ -37,6 +43,7 @@ impl Rulings {
         files: &[Replay],
         make_game: impl FnOnce(&str) -> Option<G>,
     ) -> Result<Unfinished, InvalidReplay> {
+        OtherProtocol::check(PROTOCOL_VERSION, roster).map_err(InvalidResult::from)?;
         let (log, context) =
             Log::follow(&self.log, roster).map_err(InvalidResult::UnprovedRuling)?;
         let conditions = conditions(files, &log)?;
