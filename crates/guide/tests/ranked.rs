@@ -73,3 +73,22 @@ fn a_player_may_leave_the_queue_and_believes_only_the_pinned_key() {
     let league = BlockingClient::connect(&url, key, fresh_key()).unwrap();
     assert!(league.queue(Entry::default(), || true).unwrap().is_none());
 }
+
+/// A league that is restored from a backup needs it, to take the race back.
+#[test]
+fn a_player_has_saved_its_call_by_the_time_that_it_races() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_serving, url, key) = league(folder.path());
+    let mut players = ["Ann", "Bob", "Cy"].map(|name| player(folder.path(), name, &url, key));
+    fn has(folder: &Path, name: &str) -> bool {
+        let mut entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+        entries
+            .any(|it| it.file_name().to_string_lossy().starts_with(name) || has(&it.path(), name))
+    }
+    while !has(folder.path(), "call-") && players[0].try_wait().unwrap().is_none() {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    let is_in_time = has(folder.path(), "call-") && !has(folder.path(), "result.json");
+    players.iter_mut().for_each(|it| drop(it.kill().and_then(|()| it.wait())));
+    assert!(is_in_time);
+}

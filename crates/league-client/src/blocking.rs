@@ -5,7 +5,9 @@ use std::net::UdpSocket;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use skidline_net::{DataFolder, JoinError, Player, RosterFile, Threads, Udp, fresh_life};
+use skidline_net::{
+    DataFolder, JoinError, Player, RosterFile, Threads, Udp, fresh_life, unless_stuck,
+};
 use skidline_sync::{Config, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup};
 use tokio::runtime::{Builder, Runtime};
 
@@ -14,6 +16,8 @@ use crate::{Client, Entrant, Entry, Error, Leaderboard, Pause, Receipt, Signed, 
 
 /// How long handing in goes on trying a league that is down.
 const HANDING_IN: Duration = Duration::from_secs(60);
+/// How long a start waits for its call to be saved. A slower write goes on behind.
+const BEFORE_THE_START: Duration = Duration::from_secs(1);
 
 /// One player's [`Client`]. Its calls block, so make them off the thread that draws.
 pub struct BlockingClient {
@@ -36,6 +40,7 @@ pub struct Called {
     /// longer than the default, wait that much longer.
     pub called_off_at: Instant,
     setup: Setup,
+    call: Signed,
 }
 
 impl BlockingClient {
@@ -74,7 +79,7 @@ impl BlockingClient {
             }
         };
         let call = client.open_call(&signed, &key.public())?;
-        self.calls().insert(call.roster.race().into(), signed);
+        self.calls().insert(call.roster.race().into(), signed.clone());
         let (roster, called_off_at) = client.by_own_clock(&call)?;
         let addresses = call.entrants.iter().map(|it| it.address.parse().ok()).collect();
         Ok(Some(Called {
@@ -83,6 +88,7 @@ impl BlockingClient {
             seconds: call.seconds,
             entrants: call.entrants,
             called_off_at,
+            call: signed,
         }))
     }
 
@@ -127,7 +133,18 @@ impl Called {
         data: DataFolder,
     ) -> Result<Player<G>, JoinError> {
         let udp = Udp::new(socket, self.roster.routes(&BTreeMap::new()))?;
+        self.save_call(&data);
         Player::start(game, self.into_setup(config), udp, data, Threads::Two)
+    }
+
+    /// Keeps the league's call in `data`, so that even after a crash this player can give the race back to a league that has lost it.
+    ///
+    /// [`start`](Called::start) does that. Call it before [`into_setup`](Called::into_setup).
+    pub fn save_call(&self, data: &DataFolder) {
+        let (data, race, call) =
+            (data.clone(), self.roster.roster.race().to_owned(), self.call.clone());
+        let save = move || Ok(save_call_among_others(&data, &race, &call));
+        let _handing_in_tries_again = unless_stuck(BEFORE_THE_START, save);
     }
 
     /// For [`Player::start`] over any other transport. It has the life that the roster names, which is good once.

@@ -23,5 +23,5 @@ pub use messages::{
 pub use pause::Pause;
 pub use public::{KeptPaper, Leaderboard, PaperKind, Placing, PlayerPage, RacePage, Standing};
 pub use receipts::{CHECK_EVERY, Doubted, Receipts};
-pub use saved::{Paper, save_call};
+pub use saved::{Paper, save_call, save_link};
 pub use signing::{Credentials, Sealed, Signed, unix_ms};

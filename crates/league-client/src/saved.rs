@@ -1,19 +1,21 @@
-//! What a player keeps in a race's folder for the league: its call, and beside each paper its receipt.
+//! What a player keeps in a race's folder for the league: its call and its links, and beside each paper its receipt.
 //!
 //! A paper is handed in as the bytes that are on the disk, so it makes no difference which version wrote it.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, io};
 
-use skidline_net::{DataFolder, unless_stuck, write_durably};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use skidline_net::{DataFolder, RaceFile, if_there, unless_stuck, write_durably};
 use skidline_sync::{Bytes, PublicKey};
 
-use crate::{Error, PaperKind, Receipt, Signed};
+use crate::{Error, Link, LinkKind, PaperKind, Receipt, Signed};
 
 const DISK_PATIENCE: Duration = Duration::from_secs(4);
 
-/// A result, a record of abandonment or a proof of cheating that is on the disk.
+/// A result, a record of abandonment or a proof of cheating that is on the disk, or should be.
 pub struct Paper {
     path: PathBuf,
     id: Bytes<32>,
@@ -28,7 +30,7 @@ impl Paper {
         if is_absent { data.abandonment_path() } else { data.result_path() }
     }
 
-    /// That, and where a proof of cheating would be.
+    /// That, and where the latest proof of cheating would be.
     pub fn paths_in(data: &DataFolder) -> [PathBuf; 2] {
         [Paper::path_in(data), data.proof_path()]
     }
@@ -38,53 +40,109 @@ impl Paper {
         Paper::at(&Paper::path_in(data))
     }
 
-    /// One of [`paths_in`](Paper::paths_in). `None` only if there is no such file. One that can't be read is an error.
+    /// `None` only if there is no such file. One that can't be read is an error.
     pub fn at(path: &Path) -> Result<Option<Paper>, Error> {
-        let file = match read(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            file => file.map_err(|error| Error::Unreadable(path.into(), error))?,
-        };
         let damaged = || Error::Unreadable(path.into(), io::Error::other("it is damaged"));
-        let kind = kind(path).ok_or_else(damaged)?;
-        Ok(Some(Paper { id: kind.id(&file).ok_or_else(damaged)?, path: path.into(), kind, file }))
+        read(path)?.map(|file| Paper::new(path.into(), file).ok_or_else(damaged)).transpose()
+    }
+
+    fn new(path: PathBuf, file: Vec<u8>) -> Option<Paper> {
+        let kind = match RaceFile::of(&path)? {
+            RaceFile::Result => PaperKind::Result,
+            RaceFile::Abandonment => PaperKind::Abandonment,
+            RaceFile::Proof => PaperKind::Proof,
+            RaceFile::Replay | RaceFile::Rulings | RaceFile::Divergence => return None,
+        };
+        Some(Paper { id: kind.id(&file)?, path, kind, file })
+    }
+
+    /// Those of `race` that this process has, and could not save in `data`. It does not ask the disk.
+    pub fn unsaved(data: &DataFolder, race: &str) -> Vec<Paper> {
+        let papers = data.unsaved_papers(race).into_iter();
+        papers.filter_map(|(path, text)| Paper::new(path, text.as_bytes().into())).collect()
+    }
+
+    /// Those of `race` that are in `data`: any in its `home`, and any elsewhere that shows itself to be the race's.
+    /// A result makes records needless. Each that can't be read is an error in the list.
+    pub fn saved(
+        data: &DataFolder,
+        race: &str,
+        home: Option<&DataFolder>,
+    ) -> Vec<Result<Paper, Error>> {
+        let its = data.clone();
+        let paths = match unless_stuck(DISK_PATIENCE, move || its.paper_paths()) {
+            Ok(paths) => paths,
+            Err(error) => return vec![Err(Error::Unreadable(data.path().into(), error))],
+        };
+        let read = |path: PathBuf| {
+            let place = home.zip(RaceFile::of(&path)).map(|(home, file)| home.path_of(file));
+            let (data, race, its) = (data.clone(), race.to_owned(), path.clone());
+            let is_its = place.as_ref() == Some(&path)
+                || unless_stuck(DISK_PATIENCE, move || data.is_paper_of(&race, &its))
+                    .map_err(|error| Error::Unreadable(path.clone(), error))?;
+            if is_its { Paper::at(&path) } else { Ok(None) }
+        };
+        let of_kind = |kind| {
+            let paths = paths.iter().filter(move |it| RaceFile::of(it) == Some(kind));
+            paths.cloned().map(&read).filter_map(Result::transpose)
+        };
+        let mut papers = Vec::from_iter(of_kind(RaceFile::Result));
+        if !papers.iter().any(Result::is_ok) {
+            papers.extend(of_kind(RaceFile::Abandonment));
+        }
+        papers.extend(of_kind(RaceFile::Proof));
+        papers
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// What a receipt names it by.
+    pub fn id(&self) -> Bytes<32> {
+        self.id
     }
 
     pub fn kind(&self) -> PaperKind {
         self.kind
     }
 
-    /// The receipt that lies beside it, if `league` signed that for just this paper.
+    /// The receipt that lies beside it, if `league` signed that for just this paper. For one that can't be read, the league has another.
     pub fn receipt(&self, league: &PublicKey) -> Option<Signed> {
         let is_its = |it: &Signed| it.open(league).is_some_and(|it: Receipt| it.paper == self.id);
-        read_signed(&self.receipt_path()).filter(is_its)
+        read_json(&self.receipt_path()).ok()?.filter(is_its)
     }
 
-    pub(crate) fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
-        write_signed(self.receipt_path(), receipt)
+    /// Stores `receipt` beside it.
+    pub fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
+        write_json(self.receipt_path(), receipt)
     }
 
     fn receipt_path(&self) -> PathBuf {
-        self.path.with_extension("receipt.json")
+        match self.path.extension().is_some_and(|it| it == "json") {
+            true => self.path.with_extension("receipt.json"),
+            false => self.path.with_added_extension("receipt.json"),
+        }
     }
 }
 
-fn kind(path: &Path) -> Option<PaperKind> {
-    let is_its = |kind: &PaperKind| path.file_stem().is_some_and(|it| it == kind.word());
-    [PaperKind::Result, PaperKind::Abandonment, PaperKind::Proof].into_iter().find(is_its)
-}
-
-/// Where the papers of this race are, in a folder that may have been used again since.
-pub(crate) fn folder_of_race(data: &DataFolder, race: &str) -> Result<Option<DataFolder>, Error> {
-    match data.of_race(race).map_err(|error| Error::Unreadable(Paper::path_in(data), error))? {
-        Some(its) => Ok(Some(its)),
-        // What is there is another race's, unless it is too damaged to say.
-        None => Paper::read(data).map(|_| None),
+/// The saved papers of this race, in a folder that may have been used again since.
+pub(crate) fn papers_of_race(data: &DataFolder, race: &str) -> Vec<Result<Paper, Error>> {
+    let home = match data.of_race(race) {
+        Ok(home) => home,
+        Err(error) => return vec![Err(Error::Unreadable(data.path().into(), error))],
+    };
+    let mut papers = Paper::saved(data, race, home.as_ref());
+    // What is there is another race's, unless it is too damaged to say.
+    if home.is_none() && papers.is_empty() {
+        papers.extend(Paper::read(data).err().map(Err));
     }
+    papers
 }
 
 /// Keeps the league's call to a race in that race's folder. With it, a league that has lost the race takes it back.
 pub fn save_call(data: &DataFolder, call: &Signed) -> Result<(), Error> {
-    write_signed(call_path(data), call)
+    write_json(call_path(data), call)
 }
 
 /// The same for a folder that may be used for other races too.
@@ -93,36 +151,61 @@ pub(crate) fn save_call_among_others(
     race: &str,
     call: &Signed,
 ) -> Result<(), Error> {
-    write_signed(named_call_path(data, race), call)
+    write_json(named_call_path(data, race), call)
 }
 
-pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Option<Signed> {
-    read_signed(&named_call_path(data, race)).or_else(|| read_signed(&call_path(data)))
+pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Result<Option<Signed>, Error> {
+    read_json(&named_call_path(data, race))?
+        .map_or_else(|| read_json(&call_path(data)), |it| Ok(Some(it)))
 }
 
-fn call_path(data: &DataFolder) -> PathBuf {
-    data.result_path().with_file_name("call.json")
+/// Keeps a link in its race's own folder. It is then handed in with each paper, so that a league that has lost it takes it back.
+pub fn save_link(data: &DataFolder, link: &Link) -> Result<(), Error> {
+    write_json(link_path(data, link.kind), link)
 }
 
-fn named_call_path(data: &DataFolder, race: &str) -> PathBuf {
-    data.result_path().with_file_name(format!("call-{}.json", Bytes::<8>::of(race.as_bytes())))
+/// No paper is held back for a link that can't be read.
+pub(crate) fn saved_links(data: &DataFolder) -> Vec<Link> {
+    let read = |kind| read_json(&link_path(data, kind)).ok();
+    [LinkKind::Replay, LinkKind::Live].into_iter().map_while(read).flatten().collect()
 }
 
-fn read(path: &Path) -> io::Result<Vec<u8>> {
-    let path = path.to_owned();
-    // A device or a pipe in a file's place may have no end.
-    unless_stuck(DISK_PATIENCE, move || match path.metadata()?.is_file() {
-        true => skidline_net::read_text(&path).map(String::into_bytes),
-        false => Err(io::Error::other("it is no plain file")),
+fn link_path(data: &DataFolder, kind: LinkKind) -> PathBuf {
+    data.path().join(match kind {
+        LinkKind::Live => "live-link.json",
+        LinkKind::Replay => "replay-link.json",
     })
 }
 
-fn read_signed(path: &Path) -> Option<Signed> {
-    serde_json::from_slice(&read(path).ok()?).ok()
+fn call_path(data: &DataFolder) -> PathBuf {
+    data.path().join("call.json")
 }
 
-fn write_signed(path: PathBuf, signed: &Signed) -> Result<(), Error> {
-    let (its, text) = (path.clone(), serde_json::to_vec(signed).expect("texts always encode"));
-    unless_stuck(DISK_PATIENCE, move || write_durably(&its, &text))
-        .map_err(|error| Error::Unsaved(path, error))
+fn named_call_path(data: &DataFolder, race: &str) -> PathBuf {
+    data.path().join(format!("call-{}.json", Bytes::<8>::of(race.as_bytes())))
+}
+
+fn read(path: &Path) -> Result<Option<Vec<u8>>, Error> {
+    let its = path.to_owned();
+    // A device or a pipe in a file's place may have no end.
+    let read = |path: &Path| match path.metadata()?.is_file() {
+        true => skidline_net::read_text(path).map(String::into_bytes),
+        false => Err(io::Error::other("it is no plain file")),
+    };
+    unless_stuck(DISK_PATIENCE, move || if_there(&its, read(&its)))
+        .map_err(|error| Error::Unreadable(path.into(), error))
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error> {
+    let parsed = read(path)?.map(|it| serde_json::from_slice(&it)).transpose();
+    parsed.map_err(|error| Error::Unreadable(path.into(), error.into()))
+}
+
+fn write_json(path: PathBuf, value: &impl Serialize) -> Result<(), Error> {
+    let (its, text) = (path.clone(), serde_json::to_vec(value).expect("texts always encode"));
+    let write = move || {
+        its.parent().map_or(Ok(()), fs::create_dir_all)?;
+        write_durably(&its, &text)
+    };
+    unless_stuck(DISK_PATIENCE, write).map_err(|error| Error::Unsaved(path, error))
 }

@@ -216,7 +216,7 @@ impl Race {
     }
 }
 
-async fn serve(settings: &Settings) -> (String, Client) {
+pub async fn serve(settings: &Settings) -> (String, Client) {
     let (league, listener) = (
         League::open(settings.clone()).await.unwrap(),
         TcpListener::bind("127.0.0.1:0").await.unwrap(),
