@@ -250,7 +250,7 @@ async def one_who_never_hid_is_let_in_though_the_disk_looks_up_no_note():
     await guest.says("In the lobby")
 
 
-@known_issue
+@test
 async def a_second_ticket_unhides_nobody_whose_disk_tells_nothing():
     direct, _ = await hide_and_crash()
     [note] = OUT.glob("guest/*/relay-only")
@@ -258,7 +258,7 @@ async def a_second_ticket_unhides_nobody_whose_disk_tells_nothing():
     again = player("again", "join", direct, data="guest")
     sockets = lambda: subprocess.check_output(["ss", "-Huan"])
     await until("it knocks or has ended", lambda: sockets() or again.poll() is not None)
-    assert not sockets(), "known issue D7: it has a UDP socket"
+    assert not sockets(), "it has a UDP socket"
 
 
 def nft(rules):
@@ -600,8 +600,10 @@ async def read_a_result_slowly(seconds):
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         again = player("again", "join", ticket, data="guest")
         await until("it reads the result", lambda: asked)
-        await until("the read is through", lambda t=time.monotonic(): again.text() or time.monotonic() > t + seconds)
-    return await again.says("Result verified|You have seat")
+        await until("the read is through", lambda t=time.monotonic(): time.monotonic() > t + seconds)
+    first = await again.says("Result verified|You have seat")
+    assert await again.says("Result verified|record of abandonment") == "Result verified"
+    return first
 
 
 @test
@@ -609,9 +611,20 @@ async def a_saved_result_is_shown_though_it_is_slow_to_read():
     assert await read_a_result_slowly(2.5) == "Result verified"
 
 
-@known_issue
+@test
 async def a_saved_result_is_shown_however_slow_it_is_to_read():
-    assert await read_a_result_slowly(30) == "Result verified", "known issue D49"
+    await read_a_result_slowly(20)
+
+
+@test
+async def a_guest_whose_folder_cannot_be_listed_enters_no_race_that_it_has_left():
+    ticket, guest = await a_racing_guest("--seconds=15", "--races=2")
+    await guest.says("Racing")
+    guest.send_signal(signal.SIGINT)
+    await until("it has left", lambda: guest.poll() is not None)
+    os.environ["UNLISTED"] = "guest-1"
+    preload("unlisted")
+    assert await player("again", "join", ticket, data="guest").says(r"heat-\d") == "heat-2"
 
 
 @test

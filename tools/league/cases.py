@@ -362,6 +362,20 @@ async def players_stuck_disk(rig):
 
 
 @case
+async def unsaved_result(rig):
+    """A result that no player's disk takes is handed in all the same."""
+    copy = await rig.copy("--seats", 2, "--seconds", 3)
+
+    async def race_on_a_full_disk(name):
+        Player(rig, copy, name, Key())
+        words = f"join --league {copy.url} --league-key {copy.key} --headless --no-relay --data {name}"
+        return str(await rig.program("bash", "-c", f"trap '' XFSZ; ulimit -f 0; exec {rig.binary} {words}"))
+
+    for said in await asyncio.gather(*map(race_on_a_full_disk, ["ann", "bob"])):
+        assert "the result is not saved" in said and "The league has counted the result" in said, said
+
+
+@case
 async def refused_player(rig):
     """A player whom the league will not queue still hands in all that it has saved."""
     copy = await rig.copy("--seats", 2, "--rate", 100000)

@@ -3,7 +3,6 @@
 //! A player who comes back after a crash gives only the ticket, and must not be given away for leaving out `--relay-only`.
 
 use std::io;
-use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -60,11 +59,21 @@ pub fn unread(error: io::Error) -> anyhow::Error {
     )
 }
 
+/// For one who is about to show its address, though the disk has not said whether there is a note. It fails unless the folder's list has none.
+pub fn rule_out_a_note(data: &Path, secret: &Secret, why: io::Error) -> Result<()> {
+    let folder = data.join(secret.name());
+    let has_a_note = move || Ok(skidline_net::list_folder(&folder)?.contains(&folder.join(NOTE)));
+    match within(LISTING, has_a_note) {
+        Ok(false) => Ok(()),
+        Ok(true) => Err(unread(why)),
+        Err(_) => Err(anyhow!(
+            "the disk does not say whether you hid your address from these players, so try again, or give another --data to show it: {why}"
+        )),
+    }
+}
+
 fn is_there(path: PathBuf) -> io::Result<bool> {
-    on_disk(|| match std::fs::symlink_metadata(path) {
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
-        found => Ok(found.map(|_| true)?),
-    })
+    on_disk(move || Ok(skidline_net::is_there(&path)?))
 }
 
 fn read(path: PathBuf) -> Recalled {

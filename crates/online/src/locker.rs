@@ -12,7 +12,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use skidline_lobby::{Card, Secret};
-use skidline_net::{FileError, RosterFile, create_key, fresh_key, read_key, unless_stuck};
+use skidline_net::{
+    FileError, RosterFile, fresh_key, is_there, list_folder, read_or_create_key, unless_stuck,
+};
 use skidline_sync::{Config, SecretKey};
 use skidline_terminal::warn;
 
@@ -90,7 +92,7 @@ impl Locker {
                 Role::Host => Locker::first_free([race.join(HOST)]),
                 Role::Guest => {
                     let all = || numbered(&race, "guest");
-                    let own = all().take_while(|it| it.exists()).filter(|it| is_named(it, &name));
+                    let own = guests(&race).filter(|it| is_named(it, &name));
                     let seats = racing(&race);
                     let rest = all().filter(|it| !(seats.contains(it) && is_anothers(it, &name)));
                     Ok(Locker::first_free(own.chain(rest))?.map(|it| {
@@ -99,9 +101,9 @@ impl Locker {
                         Locker { passed_over: passed_over.collect(), ..it }
                     }))
                 }
-                Role::Bot => {
-                    Locker::first_free(numbered(&race, "bot").filter(|it| last_heat(it).is_none()))
-                }
+                Role::Bot => Locker::first_free(
+                    numbered(&race, "bot").filter(|it| !matches!(last_heat(it), Ok(Some(_)))),
+                ),
             }?
             .context("another process is hosting this race")
         })
@@ -144,13 +146,15 @@ impl Locker {
     fn first_free(folders: impl IntoIterator<Item = PathBuf>) -> Result<Option<Locker>> {
         for folder in folders {
             if let Some(lock) = lock(&folder).map_err(FileError::about("data folder", &folder))? {
-                let key = folder.join("key");
-                let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
-                let last = last_heat(&folder).map(Heat::read).transpose()?;
-                let is_the_note =
-                    |it: io::Result<fs::DirEntry>| it.map_or(true, |it| it.file_name() == NOTE);
+                let key = read_or_create_key(&folder.join("key"))?;
+                let last = match last_heat(&folder) {
+                    // The host has the card, and `keep` looks it up by its name.
+                    Err(_) if !folder.ends_with(HOST) => None,
+                    last => last.map_err(FileError::about("data folder", &folder))?,
+                };
+                let last = last.map(Heat::read).transpose()?;
                 let may_have_hidden =
-                    fs::read_dir(&folder).map_or(true, |mut it| it.any(is_the_note));
+                    list_folder(&folder).map_or(true, |it| it.contains(&folder.join(NOTE)));
                 let (lock, passed_over) = (Some(lock), Vec::new());
                 return Ok(Some(Locker { folder, key, last, lock, may_have_hidden, passed_over }));
             }
@@ -165,10 +169,10 @@ impl Locker {
 
     /// The name that is `given`, or else the last that was. A card may have been made with that one.
     pub fn name(&self, given: Option<String>) -> Option<String> {
-        let Some(path) = self.saved_in().map(|it| it.join(NAME)) else { return given };
+        let Some(folder) = self.saved_in().map(Path::to_owned) else { return given };
         let name = given.clone();
         let stored = on_disk(move || {
-            let stored = fs::read_to_string(&path).ok();
+            let (stored, path) = (name_in(&folder), folder.join(NAME));
             if let Some(name) = name.filter(|it| Some(it) != stored.as_ref()) {
                 // The old name would make this another player's seat.
                 write_whole(&path, name.as_bytes()).inspect_err(|_| _ = fs::remove_file(&path))?;
@@ -191,21 +195,26 @@ impl Locker {
         self.last.clone()
     }
 
-    /// Takes the card of the next race.
+    /// Takes the card of the next race. It is over already if an earlier process said so, in a folder that could not be listed.
     pub fn keep(&mut self, card: Card) -> Result<Heat> {
         let is_new = self.last.as_ref().is_none_or(|last| last.card.heat < card.heat);
         ensure!(is_new, "the host offers a race that has been run");
         self.passed_over.clear();
         let roster = RosterFile { roster: card.roster()?, addresses: Vec::new() };
         let folder = self.folder.join(format!("{HEAT}{}", card.heat));
-        let heat = Heat { card, folder, is_over: false };
+        let mut heat = Heat { card, folder, is_over: false };
         let its = heat.clone();
-        if let Err(error) = on_disk(move || its.write(&roster)) {
+        let keep = move || match is_there(&its.folder.join(OVER))? {
+            true => Ok(true),
+            false => its.write(&roster).map(|()| false),
+        };
+        heat.is_over = on_disk(keep).unwrap_or_else(|error| {
             let folder = heat.folder.display();
             warn!(
                 "warning: the roster is not saved, so you can't rejoin after a crash: {folder}: {error}"
             );
-        }
+            false
+        });
         Ok(self.last.insert(heat).clone())
     }
 
@@ -226,7 +235,7 @@ impl Heat {
         let path = folder.join(CARD);
         let read = || anyhow::Ok(postcard::from_bytes(&fs::read(&path)?)?);
         let card = read().with_context(|| path.display().to_string())?;
-        Ok(Heat { card, is_over: folder.join(OVER).exists(), folder })
+        Ok(Heat { card, is_over: is_known_to_be_over(&folder), folder })
     }
 
     /// Stores the card, whole or not at all, and the roster for `skidline verify`.
@@ -269,22 +278,34 @@ fn numbered(race: &Path, kind: &str) -> impl Iterator<Item = PathBuf> {
     (1..).map(move |n| race.join(format!("{kind}-{n}")))
 }
 
-/// Whether that was the last name to be given with this folder's key.
+/// The guests' folders that the disk says are there.
+fn guests(race: &Path) -> impl Iterator<Item = PathBuf> {
+    numbered(race, "guest").take_while(|folder| is_there(folder).unwrap_or(false))
+}
+
+/// The last name to be given with this folder's key. One that can't be read costs no seat, like one that was not saved.
+fn name_in(locker: &Path) -> Option<String> {
+    fs::read_to_string(locker.join(NAME)).ok()
+}
+
 fn is_named(locker: &Path, name: &Option<String>) -> bool {
-    name.is_some() && fs::read_to_string(locker.join(NAME)).ok() == *name
+    name.is_some() && name_in(locker) == *name
 }
 
-/// Whether some other name was. A folder with none may be anybody's.
+/// A folder with no name may be anybody's.
 fn is_anothers(locker: &Path, name: &Option<String>) -> bool {
-    name.as_ref()
-        .is_some_and(|name| fs::read_to_string(locker.join(NAME)).is_ok_and(|it| it != *name))
+    name.as_ref().is_some_and(|name| name_in(locker).is_some_and(|it| it != *name))
 }
 
-/// The folders of people whose last race has not ended for them, the latest first.
+/// If the disk does not say, the race is rejoined. That costs only time if it was over.
+fn is_known_to_be_over(heat: &Path) -> bool {
+    is_there(&heat.join(OVER)).unwrap_or(false)
+}
+
+/// The folders of people whose last race is known, and has not ended for them, the latest first.
 fn racing(race: &Path) -> Vec<PathBuf> {
-    let guests = numbered(race, "guest").take_while(|folder| folder.exists());
-    let mut folders = Vec::from_iter(guests.chain([race.join(HOST)]));
-    folders.retain(|folder| last_heat(folder).is_some_and(|heat| !heat.join(OVER).exists()));
+    let mut folders = Vec::from_iter(guests(race).chain([race.join(HOST)]));
+    folders.retain(|it| matches!(last_heat(it), Ok(Some(heat)) if !is_known_to_be_over(&heat)));
     // A crash leaves no note, so a seat that died long ago looks as if it were racing too.
     folders.sort_by_cached_key(|folder| Reverse(last_written(folder)));
     folders
@@ -297,29 +318,38 @@ fn keep_the_recent(folders: &mut Vec<PathBuf>) {
 }
 
 /// The folder of the latest race in `locker` that has its card.
-fn last_heat(locker: &Path) -> Option<PathBuf> {
+fn last_heat(locker: &Path) -> io::Result<Option<PathBuf>> {
     let number =
         |folder: &PathBuf| folder.file_name()?.to_str()?.strip_prefix(HEAT)?.parse::<u32>().ok();
-    let folders = fs::read_dir(locker).ok()?.flatten().map(|entry| entry.path());
-    folders.filter(|folder| folder.join(CARD).exists()).max_by_key(number)
+    let mut heats = list_folder(locker)?;
+    heats.retain(|it| number(it).is_some());
+    heats.sort_by_key(number);
+    while let Some(heat) = heats.pop() {
+        if is_there(&heat.join(CARD))? {
+            return Ok(Some(heat));
+        }
+    }
+    Ok(None)
 }
 
 /// When the latest race in `locker` last wrote a file, as it does to its replay for as long as it runs.
 fn last_written(locker: &Path) -> Option<SystemTime> {
-    let files = fs::read_dir(last_heat(locker)?).ok()?.flatten();
-    files.filter_map(|file| file.metadata().ok()?.modified().ok()).max()
+    let files = list_folder(&last_heat(locker).ok()??).ok()?;
+    files.iter().filter_map(|file| file.metadata().ok()?.modified().ok()).max()
 }
 
 pub fn lock(folder: &Path) -> io::Result<Option<File>> {
-    fs::create_dir_all(folder)?;
-    // On a read-only disk, one that is there can still be locked.
-    let path = folder.join("lock");
-    let file = File::create(&path).or_else(|error| File::open(&path).or(Err(error)))?;
-    match file.try_lock() {
+    let try_lock = |file: File| match file.try_lock() {
         Ok(()) => Ok(Some(file)),
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(error)) => Err(error),
-    }
+    };
+    // A disk that is frozen or read-only can still lock one that is there. NFS locks only what is open for writing.
+    let path = folder.join("lock");
+    File::open(&path).and_then(try_lock).or_else(|_| {
+        fs::create_dir_all(folder)?;
+        try_lock(File::create(&path)?)
+    })
 }
 
 #[cfg(test)]

@@ -81,7 +81,7 @@ pub fn http(text: &str) -> Result<String> {
 impl ServerArgs {
     /// It is beside the program, as when shipped, or beside the program's folder, as in `target`.
     fn page(&self) -> Result<PathBuf> {
-        let has_page = |folder: &PathBuf| folder.join("index.html").exists();
+        let has_page = |folder: &PathBuf| folder.join("index.html").metadata().is_ok();
         if let Some(folder) = &self.page {
             return Some(folder.clone())
                 .filter(has_page)

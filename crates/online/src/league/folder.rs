@@ -1,28 +1,36 @@
 //! What a player keeps of a league: one key for good, the league's pinned key, and a folder for each race.
 
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use skidline_league_client::{Signed, save_call};
-use skidline_net::{DataFolder, RosterFile, create_key, read_key, unless_stuck, write_durably};
+use skidline_league_client::{Call, Signed, save_call};
+use skidline_net::{
+    DataFolder, FileError, RosterFile, if_there, is_there, list_folder, read_or_create_key,
+    read_text, unless_stuck, write_durably,
+};
 use skidline_sync::{Bytes, PublicKey, Roster, SecretKey};
 use skidline_terminal::{say, warn};
 
-use crate::locker::{OVER, lock, on_disk};
+use crate::locker::{OVER, lock, on_disk, within};
 
 const CALL: &str = "call.json";
 /// A race that was called longer ago than this, and its own length, can't be running.
 const SLACK: Duration = Duration::from_secs(120);
 /// The rivals wait only for [`LOBBY_WAIT`](super::LOBBY_WAIT), and the race has its own folder to look at. A slower write goes on behind.
 const BEFORE_THE_START: Duration = Duration::from_secs(1);
+/// How long the disk has for the key, without which there is nothing to be done.
+const OPENING: Duration = Duration::from_secs(30);
 
 pub struct Folder {
     /// That of the league's races.
     path: PathBuf,
     pub key: SecretKey,
     pub league: PublicKey,
+    /// The folder of each race that earlier processes were called to, oldest first.
+    pub races: Vec<PathBuf>,
     _lock: File,
 }
 
@@ -34,18 +42,29 @@ impl Folder {
         given: Option<PublicKey>,
         ask: impl FnOnce() -> Result<PublicKey>,
     ) -> Result<Folder> {
-        let lock = lock(data).with_context(|| format!("data folder {}", data.display()))?;
-        let lock =
-            lock.context("another process is in a league with this key: give another --data")?;
-        let key = data.join("player.key");
-        let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
         let pin =
             data.join(format!("pin-{}", Bytes::<8>::of(url.trim_end_matches('/').as_bytes())));
-        let pinned = skidline_net::read_text(&pin).ok().map(|it| it.trim().parse::<PublicKey>());
+        let (its, its_pin) = (data.to_owned(), pin.clone());
+        let about_the_folder = || format!("data folder {}", data.display());
+        let (lock, key, pinned) = within(OPENING, move || {
+            let lock = lock(&its)?;
+            let lock =
+                lock.context("another process is in a league with this key: give another --data")?;
+            let key = read_or_create_key(&its.join("player.key"))?;
+            let pinned = if_there(&its_pin, read_text(&its_pin)).transpose();
+            Ok((
+                lock,
+                key,
+                pinned.map(|text| text?.trim().parse::<PublicKey>().map_err(anyhow::Error::msg)),
+            ))
+        })
+        .with_context(about_the_folder)?;
         let is_pinned = |league| matches!(pinned, Some(Ok(it)) if it == league);
         let league = match (given, &pinned) {
             (Some(league), _) | (None, &Some(Ok(league))) => league,
-            (None, Some(Err(why))) => bail!("{}: {why}", pin.display()),
+            (None, Some(Err(why))) => {
+                bail!("the league's pinned key {} can't be read: {why}", pin.display())
+            }
             (None, None) => ask()
                 .inspect(|league| say!("From now on this league must have the key {league}"))?,
         };
@@ -56,24 +75,17 @@ impl Folder {
         {
             warn!("warning: the league's key is not saved: {error}");
         }
-        Ok(Folder { path: data.join(format!("league-{league:?}")), key, league, _lock: lock })
+        let path = data.join(format!("league-{league:?}"));
+        let its = path.clone();
+        let races = unless_stuck(OPENING, move || list_folder(&its));
+        let mut races = races.map_err(FileError::about("data folder", &path))?;
+        races.retain(|it| it.file_name().and_then(|it| it.to_str()).is_some_and(is_a_races_name));
+        Ok(Folder { path, key, league, races, _lock: lock })
     }
 
     pub fn of(&self, race: &str) -> Result<PathBuf> {
-        ensure!(
-            race.chars().all(|it| it.is_ascii_alphanumeric()),
-            "the league gives its race an odd name"
-        );
+        ensure!(is_a_races_name(race), "the league gives its race an odd name");
         Ok(self.path.join(race))
-    }
-
-    /// Each race that this player has been called to, oldest first.
-    pub fn races(&self) -> Vec<PathBuf> {
-        let mut races = Vec::from_iter(
-            fs::read_dir(&self.path).into_iter().flatten().flatten().map(|it| it.path()),
-        );
-        races.sort();
-        races
     }
 
     pub fn path(&self) -> &Path {
@@ -81,14 +93,19 @@ impl Folder {
     }
 
     /// The call to a race that an earlier process was in when it crashed, if that may still be running.
-    pub fn unfinished(&self) -> Option<Signed> {
-        let path = self.races().pop().filter(|it| !it.join(OVER).exists())?.join(CALL);
-        let signed: Signed = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
-        let length = Duration::from_secs(
-            signed.open::<skidline_league_client::Call>(&self.league)?.seconds.into(),
-        );
-        let age = path.metadata().ok()?.modified().ok()?.elapsed().unwrap_or_default();
-        (age < 2 * length + SLACK).then_some(signed)
+    pub fn unfinished(&self) -> Result<Option<Signed>> {
+        let (races, league) = (self.races.clone(), self.league);
+        let look = move |race: &PathBuf| {
+            running(race, &league).unwrap_or_else(|error| {
+                warn!(
+                    "warning: you can't rejoin the race of {}: {error}",
+                    race.join(CALL).display()
+                );
+                None
+            })
+        };
+        let found = unless_stuck(OPENING, move || Ok(races.iter().rev().find_map(look)));
+        Ok(found.map_err(FileError::about("data folder", &self.path))?)
     }
 
     /// A disk that fails costs only a warning: the others are waiting.
@@ -114,6 +131,24 @@ impl Folder {
             warn!("warning: the note that this race is over is not saved: {error}");
         }
     }
+}
+
+fn is_a_races_name(name: &str) -> bool {
+    name.chars().all(|it| it.is_ascii_alphanumeric())
+}
+
+/// The call in this folder, if its race may still be running with this seat in it.
+fn running(race: &Path, league: &PublicKey) -> io::Result<Option<Signed>> {
+    let path = race.join(CALL);
+    // To rejoin a race that is over does no harm.
+    if is_there(&race.join(OVER)).unwrap_or(false) {
+        return Ok(None);
+    }
+    let Some(json) = if_there(&path, fs::read(&path))? else { return Ok(None) };
+    let signed: Signed = serde_json::from_slice(&json)?;
+    let Some(call) = signed.open::<Call>(league) else { return Ok(None) };
+    let age = path.metadata()?.modified()?.elapsed().unwrap_or_default();
+    Ok((age < 2 * Duration::from_secs(call.seconds.into()) + SLACK).then_some(signed))
 }
 
 #[cfg(all(test, unix))]

@@ -10,7 +10,7 @@ fn a_guest_that_is_refused_waits_again_only_for_processes_that_had_no_card() {
     fs::write(racer.join("heat-1").join(CARD), "").unwrap();
     // Made beforehand, since a slow disk would not do it in time.
     fs::create_dir(race.path().join("guest-3")).unwrap();
-    create_key(&race.path().join("guest-3/key")).unwrap();
+    skidline_net::create_key(&race.path().join("guest-3/key")).unwrap();
     let locker = Locker::take(race.path().into(), Role::Guest, None).unwrap();
     assert_eq!(locker.passed_over, [in_the_lobby]);
 }
@@ -86,4 +86,14 @@ fn a_name_that_could_not_be_saved_leaves_no_older_one() {
     fs::write(locker.folder.join(NAME), "Bob").unwrap();
     let name = locker.name(Some("Rob".into()));
     assert!(!is_named(&locker.folder, &name) && !is_anothers(&locker.folder, &name));
+}
+
+/// On a frozen disk, to open a file for writing is to wait.
+#[test]
+fn a_lock_that_is_there_is_not_written_to() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("lock"), "as it was").unwrap();
+    let held = lock(folder.path()).unwrap().unwrap();
+    assert!(lock(folder.path()).unwrap().is_none());
+    assert!(held.set_len(0).is_err(), "it is open for writing");
 }

@@ -28,3 +28,44 @@ fn a_stuck_disk_holds_the_call_for_less_than_the_rivals_wait() {
     assert!((0..10).any(is_in_time));
     assert!(!its.join(CALL).exists(), "the disk was not stuck");
 }
+
+fn open(data: &Path, league: PublicKey) -> Result<Folder> {
+    Folder::open(data, "http://league", None, || Ok(league))
+}
+
+#[test]
+fn a_pin_that_cannot_be_read_is_not_replaced_by_whatever_answers() {
+    let data = tempfile::tempdir().unwrap();
+    drop(open(data.path(), fresh_key().public()).unwrap());
+    let mut files = fs::read_dir(data.path()).unwrap().map(|it| it.unwrap().file_name());
+    let pin = files.find(|it| it.to_string_lossy().starts_with("pin-")).unwrap();
+    let spoilers: [fn(&Path) -> std::io::Result<()>; 3] = [
+        |pin| fs::create_dir(pin),
+        |pin| fs::write(pin, b"\xc0"),
+        |pin| std::os::unix::fs::symlink("unmounted/pin", pin),
+    ];
+    for spoil in spoilers {
+        let data = tempfile::tempdir().unwrap();
+        spoil(&data.path().join(&pin)).unwrap();
+        let refusal = open(data.path(), fresh_key().public()).err().expect("it trusts the answer");
+        assert!(refusal.to_string().contains("pinned key"), "{refusal:#}");
+    }
+}
+
+#[test]
+fn stray_files_and_folders_hide_no_race_to_rejoin() {
+    let (data, league) = (tempfile::tempdir().unwrap(), fresh_key());
+    let races = data.path().join(format!("league-{:?}", league.public()));
+    let keys = [fresh_key().public(), fresh_key().public()];
+    let roster = Roster::new("19a", &keys, &[fresh_life(), fresh_life()]).unwrap();
+    let call = Signed::seal(&league, &Call { roster, seconds: 3600, entrants: Vec::new() });
+    for name in ["19a", "backup"] {
+        fs::create_dir_all(races.join(name)).unwrap();
+        save_call(&DataFolder::new(races.join(name)), &call).unwrap();
+    }
+    for name in ["Archive.zip", "notes", "backup/over"] {
+        fs::write(races.join(name), "").unwrap();
+    }
+    let found = open(data.path(), league.public()).unwrap().unfinished().unwrap();
+    assert_eq!(found.unwrap().text, call.text);
+}
