@@ -3,7 +3,6 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 use std::fmt::Display;
-use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -12,9 +11,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use skidline_net::{RosterFile, fresh_key, now, save_result, unless_stuck};
+use skidline_net::{DataFile, RosterFile, fresh_key, now, save_result, unless_stuck, write_output};
 use skidline_sync::{FRAMES_PER_SECOND, Frame, Time};
-use skidline_terminal::{Flag, SIGINT, SIGTERM, say, warn};
+use skidline_terminal::{Flag, SIGINT, SIGTERM, print_unsaved, say, warn};
 use skidline_watch::{Address, Carrier, LONGEST_HOLD, Link, News, Options, Status, Udp};
 use skidline_window::{Key, Stage, Stand, Window};
 
@@ -171,7 +170,7 @@ pub fn watch(args: &WatchArgs, link: &Link, carrier: impl Carrier) -> Result<Exi
         }
     }
     if let Some(path) = &args.report {
-        fs::write(path, serde_json::to_string(&commentary.report)?)?;
+        write_output(path, &serde_json::to_vec(&commentary.report)?, |_| false)?;
     }
     Ok(if stand.spectator.result().is_some() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -207,8 +206,9 @@ impl Commentary {
                 report.confirmed = spectator.has_confirmed();
                 let to_save = args.result.as_ref().zip(spectator.result());
                 let saved = to_save.map(|(path, result)| {
-                    let (its, result) = (path.clone(), result.clone());
-                    unless_stuck(SAVING, move || save_result(&its, &result))
+                    let (its, copy) = (path.clone(), result.clone());
+                    unless_stuck(SAVING, move || save_result(&its, &copy))
+                        .inspect_err(|_| print_unsaved(DataFile::Result, &result.to_json()))
                         .with_context(|| path.display().to_string())
                 });
                 // The verdict is told once it is on the disk, and also if the disk refuses it.

@@ -5,6 +5,7 @@ mod certificates;
 mod ending;
 mod inputs;
 mod pace;
+mod proofs;
 mod rejoin;
 mod removals;
 mod replay;
@@ -113,10 +114,12 @@ impl Verdict {
         Verdict { violations }
     }
 
-    /// Adds what the replays of `record` have against its result.
+    /// Adds what the replays of `record` have against its result, and what is wrong with its late proofs.
     pub(crate) fn with_replays(mut self, race: &Evidence, record: &Record, game: Maker) -> Verdict {
         let found = &mut Found { promise: Promise::Result, violations: &mut self.violations };
         replay::check(race, record, game, found);
+        let found = &mut Found { promise: Promise::Inputs, violations: &mut self.violations };
+        proofs::check(race, record, found);
         self.violations.sort_by_key(|violation| violation.promise);
         self
     }

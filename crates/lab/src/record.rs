@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use skidline_net::{RaceFile, if_there, is_there};
 use skidline_sync::{Abandonment, PerSeat, RaceResult, Roster, Seat, UnreadableVersion};
 
 use crate::trace::{self, Line};
@@ -41,6 +42,18 @@ pub fn proof_file(seat: Seat) -> String {
 /// The name of a seat's replay in a race's folder.
 pub fn replay_file(seat: Seat) -> String {
     format!("seat-{seat}.replay")
+}
+
+/// The name under which a race's folder has this file of a seat's, if it has one of that kind for each seat.
+pub fn seat_file(file: RaceFile, seat: Seat) -> Option<String> {
+    match file {
+        RaceFile::Result => Some(result_file(seat)),
+        RaceFile::Abandonment => Some(abandonment_file(seat)),
+        RaceFile::Proof => Some(proof_file(seat)),
+        RaceFile::Replay => Some(replay_file(seat)),
+        // Any seat's result has the rulings, and states are for whoever debugs that seat.
+        RaceFile::Rulings | RaceFile::Divergence => None,
+    }
 }
 
 /// The name of a race's folder in a run's.
@@ -139,7 +152,7 @@ impl Record {
             .ok_or_else(|| BadFile::new(&roster_path, "no such file"))?;
         let scenario = read_text(&folder.join(SCENARIO_FILE), Ok::<_, Infallible>)?;
         let mut record = Record::new(roster, scenario);
-        record.played = folder.join(PLAYED_FILE).exists();
+        record.played = read_file(&folder.join(PLAYED_FILE), Ok::<_, Infallible>)?.is_some();
         record.faults = read_file(&folder.join(FAULTS_FILE), parse_lines)?.unwrap_or_default();
         record.outages = read_file(&folder.join(OUTAGES_FILE), parse_lines)?.unwrap_or_default();
         let unread_result = |text: &str| RaceResult::from_json(text).err()?.unreadable();
@@ -198,10 +211,10 @@ pub fn write_outages(folder: &Path, outages: &[Outage]) -> Result<(), BadFile> {
 
 /// The races under `folder`, in order. It may be a run's folder or one race's.
 pub fn race_folders(folder: &Path) -> Result<Vec<PathBuf>, BadFile> {
-    if folder.join(ROSTER_FILE).exists() {
+    let bad = |error| BadFile::new(folder, error);
+    if is_there(&folder.join(ROSTER_FILE)).map_err(bad)? {
         return Ok(vec![folder.to_owned()]);
     }
-    let bad = |error| BadFile::new(folder, error);
     let mut races = Vec::new();
     for entry in fs::read_dir(folder).map_err(bad)? {
         let path = entry.map_err(bad)?.path();
@@ -241,11 +254,8 @@ fn read_file<T, E: Display>(
     path: &Path,
     parse: impl FnOnce(Vec<u8>) -> Result<T, E>,
 ) -> Result<Option<T>, BadFile> {
-    match fs::read(path) {
-        Ok(bytes) => parse(bytes).map(Some).map_err(|error| BadFile::new(path, error)),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(BadFile::new(path, error)),
-    }
+    let bytes = if_there(path, fs::read(path)).map_err(|error| BadFile::new(path, error))?;
+    bytes.map(parse).transpose().map_err(|error| BadFile::new(path, error))
 }
 
 /// The same, for a file that a person may have saved.
@@ -266,8 +276,7 @@ fn readable(text: String, unread: fn(&str) -> Option<UnreadableVersion>) -> Resu
 fn write_file(path: &Path, bytes: Option<&[u8]>) -> Result<(), BadFile> {
     let written = match bytes {
         Some(bytes) => fs::write(path, bytes),
-        None if path.exists() => fs::remove_file(path),
-        None => Ok(()),
+        None => if_there(path, fs::remove_file(path)).map(drop),
     };
     written.map_err(|error| BadFile::new(path, error))
 }

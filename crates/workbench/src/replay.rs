@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_folders};
-use skidline_net::{DataFolder, FileError, RosterFile, read_text};
+use skidline_net::{DataFolder, FileError, RosterFile, is_there, read_text};
 use skidline_sync::{
     Change, Frame, InvalidReplay, Outcome, RaceResult, Replay, Replayed, Roster, Rulings,
 };
@@ -45,13 +45,14 @@ pub fn replay<G: Playable>(
     let files = paths.iter().map(|path| read_replay(path)).collect::<Result<Vec<_>>>()?;
     let folder = paths[0].parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
     let (data, mut beside) = (DataFolder::new(folder), folder.join(ROSTER_FILE));
-    if !beside.exists() && RosterFile::read(&data.owner_path()).is_ok() {
+    let is_there = |path: &Path| is_there(path).map_err(FileError::about("file", path));
+    if !is_there(&beside)? && RosterFile::read(&data.owner_path()).is_ok() {
         beside = data.owner_path();
     }
     let roster = RosterFile::read(&args.roster.unwrap_or(beside))?.roster;
     if args.result.is_none()
-        && data.rulings_path().exists()
-        && find_result(folder, &roster).is_err()
+        && is_there(&data.rulings_path())?
+        && files_ending(folder, "result.json")?.is_empty()
     {
         return without_a_result::<G>(&data.rulings_path(), &roster, &files, &paths);
     }
@@ -88,7 +89,7 @@ pub fn replay<G: Playable>(
     Ok(ExitCode::SUCCESS)
 }
 
-/// For the folder of a player who was removed.
+/// For the folder of a player whose race ended with no result.
 fn without_a_result<G: Playable>(
     path: &Path,
     roster: &Roster,

@@ -28,7 +28,10 @@ pub fn report<G: Playable>(ReportArgs { dir, out }: ReportArgs) -> Result<ExitCo
     let title = whole.file_name().unwrap_or_default().to_string_lossy();
     let page = page::render(&title, &findings.summary, &folders)?;
     let out = out.unwrap_or(dir.join("report.html"));
-    std::fs::write(&out, page).map_err(|error| BadFile::new(&out, error))?;
+    let is_a_report =
+        |found: &[u8]| String::from_utf8_lossy(found).contains("<title>Skidline report: ");
+    skidline_net::write_output(&out, page.as_bytes(), is_a_report)
+        .map_err(|error| BadFile::new(&out, error))?;
     say!("{}", out.display());
     Ok(findings.status())
 }

@@ -140,6 +140,7 @@ pub(crate) fn save(
     let path = out.join(race_name(race) + ".toml");
     let remarks: String = remarks.lines().map(|line| format!("# {line}\n")).collect();
     let text = format!("# seed {}\n{remarks}{}", plan.seed.0, plan.scenario.to_toml());
-    fs::write(&path, text).map_err(|error| BadFile::new(&path, error))?;
+    skidline_net::write_output(&path, text.as_bytes(), |_| false)
+        .map_err(|error| BadFile::new(&path, error))?;
     Ok(path)
 }

@@ -6,10 +6,10 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use skidline_lab::record::{
-    FAULTS_FILE, FaultLine, ROSTER_FILE, SCENARIO_FILE, abandonment_file, race_folders,
-    replay_file, result_file, trace_file,
+    FAULTS_FILE, FaultLine, ROSTER_FILE, SCENARIO_FILE, race_folders, seat_file, trace_file,
 };
 use skidline_lab::scenario::Scenario;
+use skidline_net::{FileError, RaceFile, list_folder, write_output};
 use skidline_workbench::findings::Findings;
 
 use super::record::{copy, enter, merge};
@@ -36,9 +36,11 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
             let to = args.out.join(from.file_name().unwrap_or_default());
             let roster = enter(&from.join(ROSTER_FILE), &to)?.roster;
             let names = roster.seats().iter().flat_map(|seat| {
-                [trace_file(seat), result_file(seat), abandonment_file(seat), replay_file(seat)]
+                let saved = RaceFile::ALL.into_iter().filter_map(move |file| seat_file(file, seat));
+                [trace_file(seat)].into_iter().chain(saved)
             });
-            for name in names.filter(|name| from.join(name).exists()) {
+            let found = list_folder(&from).map_err(FileError::about("folder", &from))?;
+            for name in names.filter(|name| found.contains(&from.join(name))) {
                 let (from, to) = (from.join(&name), to.join(&name));
                 if let Some((other, _)) = gathered.insert(to, (from.clone(), roster.clone())) {
                     ensure!(
@@ -59,7 +61,7 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
     if let Some((scenario, faults)) = args.scenario.as_ref().zip(faults.transpose()?) {
         for race in &races {
             copy(scenario, &race.join(SCENARIO_FILE))?;
-            std::fs::write(race.join(FAULTS_FILE), &faults)?;
+            write_output(&race.join(FAULTS_FILE), faults.as_bytes(), |_| false)?;
         }
     }
     Findings::read::<skidline_kart::Skidline>(&races)?.announce(Some(&args.out))

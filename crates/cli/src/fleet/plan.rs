@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skidline_lab::record::{ROSTER_FILE, race_name};
-use skidline_net::{FileError, RosterFile, create_key, read_text, write_durably};
+use skidline_net::{FileError, RosterFile, create_key, read_text};
 use skidline_sync::{PublicKey, Seats};
 
 use crate::entry::Entry;
@@ -103,7 +103,7 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let json = serde_json::to_string(value)? + "\n";
-    Ok(write_durably(path, json.as_bytes()).map_err(FileError::about("file", path))?)
+    Ok(super::record::replace(path, json.as_bytes())?)
 }
 
 /// The host's address in the first race.

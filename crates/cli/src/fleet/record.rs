@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_name};
 use skidline_net::{FileError, RosterFile, keep_earlier, write_durably};
-use skidline_sync::{Abandonment, RaceResult, Replay, Roster};
+use skidline_sync::{Abandonment, LateProof, RaceResult, Replay, Roster};
 
 /// Where a host's record has the entry that its peer in `race` announced.
 pub fn entry_path(record: &Path, race: u16) -> PathBuf {
@@ -15,6 +15,7 @@ pub fn entry_path(record: &Path, race: u16) -> PathBuf {
 
 /// Whether `folder` is a record of this race already. It is an error if it is one of another.
 pub fn is_record_of(race: Option<&RosterFile>, folder: &Path) -> Result<bool> {
+    // No disk keeps a peer from its race. One that can't be read is not written over either.
     let Ok(kept) = RosterFile::read(&folder.join(ROSTER_FILE)) else { return Ok(false) };
     let is_same = race.is_some_and(|it| it.roster.race() == kept.roster.race());
     ensure!(is_same, "{} holds a race of another plan", folder.display());
@@ -26,7 +27,9 @@ pub fn enter(roster: &Path, folder: &Path) -> Result<RosterFile> {
     let file = RosterFile::read(roster)?;
     if !is_record_of(Some(&file), folder)? {
         fs::create_dir_all(folder).map_err(FileError::about("folder", folder))?;
-        file.write(&folder.join(ROSTER_FILE))?;
+        let path = folder.join(ROSTER_FILE);
+        keep_earlier(&path, |_| true).map_err(FileError::about("roster", &path))?;
+        file.write(&path)?;
     }
     Ok(file)
 }
@@ -34,7 +37,14 @@ pub fn enter(roster: &Path, folder: &Path) -> Result<RosterFile> {
 pub fn copy(from: &Path, to: &Path) -> Result<()> {
     // Reading it whole first is safe even if the two are one file.
     let bytes = fs::read(from).map_err(FileError::about("file", from))?;
-    Ok(write_durably(to, &bytes).map_err(FileError::about("file", to))?)
+    Ok(replace(to, &bytes)?)
+}
+
+/// Stores `bytes` at `path`. Anything else that was there is kept beside it.
+pub fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    let stored =
+        keep_earlier(path, |found| found != bytes).and_then(|()| write_durably(path, bytes));
+    stored.map_err(FileError::about("file", path))
 }
 
 /// What to make of the file that a record has, and a new one. With `None` the first is kept beside the second.
@@ -65,6 +75,15 @@ pub fn further_record(roster: &Roster, found: &[u8], new: &[u8]) -> Option<Vec<u
         Some(record.verify(roster).ok()?.progress())
     };
     Some(if progress(found)? >= progress(new)? { found } else { new }.into())
+}
+
+/// The one that convicts all whom the other does.
+pub fn wider_proof(roster: &Roster, found: &[u8], new: &[u8]) -> Option<Vec<u8>> {
+    let cheaters = |json| {
+        LateProof::from_json(&skidline_net::decode_text(json).ok()?).ok()?.verify(roster).ok()
+    };
+    let both = cheaters(found)? | cheaters(new)?;
+    [found, new].into_iter().find(|it| cheaters(it) == Some(both)).map(Into::into)
 }
 
 /// The one that is there, if they say the same. Only their signers can differ then.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use skidline_net::{FileError, read_text};
+use skidline_net::{FileError, is_there, read_text};
 
 use super::plan::{HOSTS_FILE, Hosts, hand_out, host_folder, read_json, roster_path};
 use super::record::entry_path;
@@ -23,7 +23,9 @@ pub struct RosterArgs {
 pub fn roster(args: RosterArgs) -> Result<ExitCode> {
     let first = host_folder(&args.plan, 0);
     let plan: Hosts = read_json(&first.join(HOSTS_FILE))?;
-    ensure!(!roster_path(&first, 0).exists(), "{} has its rosters already", args.plan.display());
+    let last = roster_path(&first, 0);
+    let is_done = is_there(&last).map_err(FileError::about("roster", &last))?;
+    ensure!(!is_done, "{} has its rosters already", args.plan.display());
     let mut rosters = Vec::new();
     for race in 0..plan.races {
         let announced = args.hosts.iter().map(|host| read_entry(&entry_path(host, race)));

@@ -9,14 +9,17 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use skidline_lab::record::{abandonment_file, race_name, replay_file, result_file, trace_file};
-use skidline_net::{DataFolder, FileError, RosterFile, read_key, write_durably};
+use skidline_lab::record::{race_name, seat_file, trace_file};
+use skidline_net::{
+    DataFolder, FileError, RaceFile, RosterFile, is_there, read_key, write_durably,
+};
 use skidline_sync::Seat;
 use skidline_terminal::{say, warn};
 
 use super::plan::{HOSTS_FILE, Hosts, KEY_FILE, SETTINGS_FILE, read_json, roster_path};
 use super::record::{
     Merge, both_replays, enter, entry_path, further_record, is_record_of, merge, same_result,
+    wider_proof,
 };
 use crate::entry::Entry;
 use crate::peer::{LOOK_FOR_ROSTER, Settings};
@@ -85,7 +88,8 @@ impl Entrant {
         let (race, roster) = (race_name(index.into()), roster_path(&args.plan, index));
         let (data, out) = (args.data.join(&race), args.out.join(&race));
         let listen = SocketAddr::new(args.listen.unwrap_or(address.ip()), address.port());
-        let file = roster.exists().then(|| RosterFile::read(&roster)).transpose()?;
+        let has_come = is_there(&roster).map_err(FileError::about("roster", &roster))?;
+        let file = has_come.then(|| RosterFile::read(&roster)).transpose()?;
         is_record_of(file.as_ref(), &out)?;
         // No disk keeps a peer from its race. What the record refuses is reported at the end.
         let _ = fs::create_dir_all(&out);
@@ -141,13 +145,32 @@ impl Entrant {
         // The folder may still have the files of another plan's race.
         let (file, seat) = (enter(&self.roster, &self.out)?, self.seat);
         let Some(data) = self.data.of_race(file.roster.race())? else { return Ok(()) };
-        let files: [(_, _, Merge); 3] = [
-            (data.result_path(), result_file(seat), same_result),
-            (data.abandonment_path(), abandonment_file(seat), further_record),
-            (data.replay_path(), replay_file(seat), both_replays),
-        ];
-        let mut found = files.into_iter().filter(|(file, ..)| file.exists());
-        found
-            .try_for_each(|(from, name, how)| merge(&from, &self.out.join(name), &file.roster, how))
+        for kind in RaceFile::ALL {
+            let Some(name) = seat_file(kind, seat) else { continue };
+            let (latest, to) = (data.path_of(kind), self.out.join(name));
+            let (how, mut paths): (Merge, _) = match kind {
+                RaceFile::Result => (same_result, Vec::new()),
+                RaceFile::Abandonment => (further_record, Vec::new()),
+                RaceFile::Proof => (wider_proof, self.proofs(file.roster.race())?),
+                RaceFile::Replay => (both_replays, Vec::new()),
+                RaceFile::Rulings | RaceFile::Divergence => continue,
+            };
+            if is_there(&latest).map_err(FileError::about("file", &latest))? {
+                paths.push(latest);
+            }
+            paths.iter().try_for_each(|from| merge(from, &to, &file.roster, how))?;
+        }
+        Ok(())
+    }
+
+    /// Two processes of a seat may each have caught another cheater. The earliest comes first.
+    fn proofs(&self, race: &str) -> Result<Vec<PathBuf>> {
+        let mut proofs = Vec::new();
+        for path in self.data.paper_paths()?.into_iter().rev() {
+            if RaceFile::of(&path) == Some(RaceFile::Proof) && self.data.is_paper_of(race, &path)? {
+                proofs.push(path);
+            }
+        }
+        Ok(proofs)
     }
 }

@@ -5,9 +5,9 @@ use std::io;
 use std::net::UdpSocket;
 
 use anyhow::Result;
-use skidline_lab::record::{abandonment_file, proof_file, replay_file, result_file, trace_file};
+use skidline_lab::record::{seat_file, trace_file};
 use skidline_lab::scenario::Fault;
-use skidline_net::{DataFolder, Transport, Udp};
+use skidline_net::{DataFolder, RaceFile, Transport, Udp, if_there};
 
 use super::spawner::Spawner;
 use crate::orders::{Orders, Who};
@@ -157,7 +157,7 @@ impl Station {
         Ok(fs::remove_dir_all(&self.orders.data)?)
     }
 
-    /// Kills the process, and puts the rest of its trace, its replay and any result or abandonment in the race's record.
+    /// Kills the process, and puts the rest of its trace, its replay and its papers in the race's record.
     fn stop(&mut self, spawner: &mut Spawner) -> Result<()> {
         if let Some(process) = self.process.take() {
             spawner.kill(process.who);
@@ -165,21 +165,19 @@ impl Station {
         let (data, Orders { folder, who, .. }) =
             (DataFolder::open(&self.orders.data)?, &self.orders);
         tail::salvage(&folder.join(trace_file(who.seat)))?;
-        let (result, replay) = (data.result_path(), data.replay_path());
-        if result.exists() {
-            fs::copy(&result, folder.join(result_file(who.seat)))?;
-        }
-        if data.proof_path().exists() {
-            fs::copy(data.proof_path(), folder.join(proof_file(who.seat)))?;
-        }
-        if data.abandonment_path().exists() {
-            fs::copy(data.abandonment_path(), folder.join(abandonment_file(who.seat)))?;
-        }
-        if replay.exists() {
-            let kept = folder.join(replay_file(who.seat));
-            let mut kept = File::options().create(true).append(true).open(kept)?;
-            io::copy(&mut File::open(&replay)?, &mut kept)?;
-            fs::remove_file(replay)?;
+        for kind in RaceFile::ALL {
+            let (from, Some(name)) = (data.path_of(kind), seat_file(kind, who.seat)) else {
+                continue;
+            };
+            let Some(mut file) = if_there(&from, File::open(&from))? else { continue };
+            if kind == RaceFile::Replay {
+                let mut kept = File::options().create(true).append(true).open(folder.join(name))?;
+                io::copy(&mut file, &mut kept)?;
+                drop(file);
+                fs::remove_file(from)?;
+            } else {
+                io::copy(&mut file, &mut File::create(folder.join(name))?)?;
+            }
         }
         Ok(())
     }

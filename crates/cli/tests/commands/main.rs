@@ -13,6 +13,7 @@ mod held;
 mod log;
 mod one_start;
 mod orphans;
+mod papers;
 mod race;
 mod records;
 mod replay;

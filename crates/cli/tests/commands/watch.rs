@@ -86,3 +86,15 @@ fn a_crowd_of_processes_ends_as_the_race_does() {
     let said = bench.ok("race two.toml --spectators 7");
     assert!(said.contains("7 spectators: 7 ended as the racers did, 7 ran the game"), "{said}");
 }
+
+#[test]
+fn a_spectator_prints_the_result_that_its_disk_refuses() {
+    let bench = enrol(&[8430, 8431]);
+    let _rival = crate::by_hand::peer(&bench, 1, "--seconds 8");
+    let peer = "peer --roster roster.json --key 0.key --data data-0 --seconds 8 --announce";
+    let (_racer, link) = feeding(&bench, "racer", &format!("{peer} --feed {}:0", host()));
+    let output = bench.start(&format!("watch --headless {link} --result /dev/full")).finish();
+    let warned = String::from_utf8(output.stderr).unwrap();
+    bench.write("copy.json", warned.lines().find(|it| it.starts_with('{')).expect(&warned));
+    bench.ok("verify copy.json --roster roster.json");
+}

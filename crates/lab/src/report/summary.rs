@@ -92,7 +92,12 @@ impl Summary {
     /// Writes `summary.json` into a run's folder.
     pub fn write(&self, folder: &Path) -> Result<(), BadFile> {
         let path = folder.join(SUMMARY_FILE);
-        std::fs::write(&path, self.to_json()).map_err(|error| BadFile::new(&path, error))
+        let is_a_summary = |found: &[u8]| {
+            serde_json::from_slice(found)
+                .is_ok_and(|it: serde_json::Value| it["scenarios"].is_object())
+        };
+        skidline_net::write_output(&path, self.to_json().as_bytes(), is_a_summary)
+            .map_err(|error| BadFile::new(&path, error))
     }
 }
 

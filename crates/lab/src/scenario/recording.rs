@@ -30,7 +30,8 @@ impl Recording {
     pub fn write(&self, folder: &Path) -> Result<(), BadFile> {
         let path = folder.join(&self.file);
         let text: String = self.chances_ms().iter().map(|ms| format!("{ms}\n")).collect();
-        std::fs::write(&path, text).map_err(|error| BadFile::new(&path, error))
+        skidline_net::write_output(&path, text.as_bytes(), |_| false)
+            .map_err(|error| BadFile::new(&path, error))
     }
 
     /// Its lines, in order. The last is above 0, and is the time after which they repeat.
