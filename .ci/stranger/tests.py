@@ -623,7 +623,7 @@ async def a_guest_whose_folder_cannot_be_listed_enters_no_race_that_it_has_left(
     guest.send_signal(signal.SIGINT)
     await until("it has left", lambda: guest.poll() is not None)
     os.environ["UNLISTED"] = "guest-1"
-    preload("unlisted")
+    os.environ["LD_PRELOAD"] = preloading("unlisted")
     assert await player("again", "join", ticket, data="guest").says(r"heat-\d") == "heat-2"
 
 
