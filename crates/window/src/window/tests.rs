@@ -1,0 +1,18 @@
+use super::*;
+
+#[test]
+fn the_button_is_let_go_with_the_focus_and_its_next_press_counts() {
+    let keys = Arc::new(Keyboard::default());
+    let press = || {
+        Listener(keys.clone()).set_key_state(minifb::Key::Space, true);
+        keys.space_hit.swap(false, Relaxed)
+    };
+    keys.handle_focus(true);
+    assert!(press());
+    keys.handle_focus(true);
+    assert!(!press(), "a held key repeats");
+    keys.handle_focus(false);
+    assert!(!keys.space_down.load(Relaxed));
+    keys.handle_focus(true);
+    assert!(press());
+}
