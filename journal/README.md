@@ -17,6 +17,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [forks](forks.md) | Two histories are searched for the first frame that differs. Work and uplink are bounded for each seat. |
 | **The log** | [agreement](agreement.md) | Our own Tendermint, and not a library's. |
 | | [waiting-for-dissent](waiting-for-dissent.md) | Five of eight, made safe against three liars by time. |
+| | [one-word](one-word.md) | One peer's word may make another wait, but never sign. |
 | | [strikes](strikes.md) | When verdicts can't decide, all halt, and the log strikes seats out after one frame. |
 | | [leaving](leaving.md) | A leaver stays a member until the rest can spare it. |
 | | [fixed-places](fixed-places.md) | Teams are signed at the start, and a finisher's place when it leaves. |

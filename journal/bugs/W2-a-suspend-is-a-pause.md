@@ -23,7 +23,7 @@ Every native program and binding gives its session that one clock: `Player`, and
 | Windows | the performance counter, through `Instant` | yes | yes |
 
 The uses of `Instant` that are left time disks, redials and the screen, and no rule of a race. What did leave a sleep out was the interface: `Time` asked only for a monotonic clock,
-and whoever drove a `Session` by `Instant` had this bug. It now says what is needed. To take a jump of the wall clock for a sleep would also cover other systems and paused virtual machines, but each correction of that clock would then count as a pause, so it was not built.
+and whoever drove a `Session` by `Instant` had this bug. It now says what is needed. A jump of the wall clock was at first not taken for a sleep, since each correction would count as a pause. [It now is](W312-paused-machines.md).
 
 ## Tests
 

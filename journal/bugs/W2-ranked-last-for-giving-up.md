@@ -44,7 +44,7 @@ In version 4 a record could also lack standings from *before* the standstill, si
 - The same standings still got into a void's tally, if one of the sleepers then signed two inputs (a tester), and into the record of a process that had only just restarted (the checker). Such a void now has no standings,
   and reports go on telling of the standstill while a seat is missed, so that a new process takes no later standings for fair: `void-after-a-long-pause`, and the two races `*-records-late-standings`.
 - A seat that was 12 s behind when the standstill began took the race to have stood at its own frame, and so excused nobody. With a liar among three, a tester had the one that gave up ranked last. The frame now moves on
-  by whatever that seat catches up faster than the clock: `deaf-before-a-standstill`. A slow snapshot beat that, since certificates counted as progress while it came: `deaf-and-slow-to-load`. By reading, a liar that is such a seat's only source can still feed it those frames at the clock's pace. That has no test.
+  by whatever that seat catches up faster than the clock: `deaf-before-a-standstill`. A slow snapshot beat that, since certificates counted as progress while it came: `deaf-and-slow-to-load`. A liar that is such a seat's only source could still feed it those frames at the clock's pace ([W315](W315-a-paced-backlog.md)).
 - A tester still got the unfair standings into records in two ways. A peer that woke read old datagrams of the seat that had given up, and took it to be there (`hitch-before-a-standstill`). Now only racing clears a seat for that.
   And new processes forgot what they had been told when those who had told them restarted too (`all-who-slept-restart`). Now they remember it, and pass it on. If all restart at the same moment nobody knows, but then they have no certificate either.
 - The first mend for that was to vote on no checkpoint meanwhile. But repairs rest on those votes, so one glitch then had a seat removed as divergent: `glitch-while-one-is-missed`. It was taken out.

@@ -19,6 +19,9 @@ impl<G: Game> Session<G> {
     pub fn new(mut game: G, setup: Setup, now: Time) -> Result<Self, SetupError> {
         setup.roster.check_build(&game.build())?;
         let (state, config) = (game.start(), setup.config.clone());
+        if game.ranking(&state).is_some() {
+            return Err(SetupError::AlreadyOver);
+        }
         let details = game.details(&state);
         details.check_teams(setup.roster.seats().len()).map_err(SetupError::Teams)?;
         let buttons_and_teams = (game.buttons(), details.teams.clone());

@@ -77,6 +77,8 @@ const _: () = {
 pub const CATCH_UP: Duration = Duration::from_secs(3);
 /// How long a leaver stays unless the log removes it: to be removed and to see who has just gone, and at most.
 pub const LEAVING: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(79);
+/// The frames after it has crossed the line for which a leaver stays a member.
+pub const RUN_OUT: i32 = 4 * FRAMES_PER_SECOND;
 /// Ample time to rule on a window that has closed.
 pub const WINDOW_SLACK: Duration = Duration::from_secs(10);
 

@@ -37,5 +37,6 @@ int recvmmsg(int fd, struct mmsghdr *messages, unsigned count, int flags, struct
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int status = syscall(SYS_clock_gettime, clock == CLOCK_BOOTTIME ? CLOCK_MONOTONIC : clock, time);
     if (clock == CLOCK_BOOTTIME) time->tv_sec += access("asleep", F_OK) == 0 ? 1065 : 1000;
+    if (clock == CLOCK_REALTIME && access("paused", F_OK) == 0) time->tv_sec += 65;
     return status;
 }

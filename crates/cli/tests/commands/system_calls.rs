@@ -89,7 +89,19 @@ fn one_bad_read_does_not_end_a_race() {
 #[test]
 #[ignore = "needs a C compiler"]
 fn a_peers_clock_counts_the_suspends_that_it_lives_through_and_no_earlier_one() {
-    let bench = enrol(&[7930, 7931]);
+    assert!(longest_gap_after("asleep", 7930) >= 65.0);
+}
+
+/// In a paused virtual machine the boot clock stands still too, and the date is set afterwards.
+#[test]
+#[ignore = "needs a C compiler"]
+fn a_peers_clock_counts_a_pause_that_only_the_date_shows() {
+    assert!(longest_gap_after("paused", 7932) >= 60.0);
+}
+
+/// The longest gap in the trace of a racer whose shim finds the file `sign`, in seconds.
+fn longest_gap_after(sign: &str, port: u16) -> f64 {
+    let bench = enrol(&[port, port + 1]);
     let mut sleeper = shimmed(&bench, &format!("{SEAT_0} --seconds 600"));
     let (sleeper, _rival) = (enter(&bench, 0, &mut sleeper), peer(&bench, 1, "--seconds 600"));
     let times =
@@ -101,8 +113,8 @@ fn a_peers_clock_counts_the_suspends_that_it_lives_through_and_no_earlier_one() 
         (times("seat-0.jsonl")[0] - times("seat-1.jsonl")[0]).abs() < 500.0,
         "the traces line up"
     );
-    bench.write("asleep", "");
+    bench.write(sign, "");
     sleeper.signal(nix::sys::signal::Signal::SIGINT);
     sleeper.finish();
-    assert!(times("seat-0.jsonl").windows(2).any(|it| it[1] - it[0] >= 65.0));
+    times("seat-0.jsonl").windows(2).map(|it| it[1] - it[0]).fold(0.0, f64::max)
 }

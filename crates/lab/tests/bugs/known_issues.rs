@@ -43,6 +43,9 @@ macro_rules! known {
 }
 
 known! {
+    a_quitter_is_last_though_a_liar_calls_it_heard, "known issue W46":
+        "a-quitter-and-a-liar-among-five" => Removes(4),
+        "a-quitter-and-a-liar-among-four" => Removes(3);
     liars_and_a_cut_give_no_second_result, "known issue X1":
         "two-liars-and-a-cut" => OneResult,
         "one-liar-of-three-and-a-cut" => OneResult,

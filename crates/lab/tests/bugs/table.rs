@@ -41,6 +41,16 @@ impl Row {
 const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7];
 
 pub const ROWS: &[Row] = &[
+    // No place rests on one peer's word, or on one peer's state.
+    row("W205", "quits-while-out-beside-a-liar", &[Removes(1), Last(1)]),
+    row("W205", "quits-while-out-beside-a-liar-of-twelve", &[Removes(11), Last(11)]),
+    row("W206", "glitch-in-a-finishers-record", &[ResultFor(&[0, 1]), Replays(0), Replays(1)]),
+    row("W253", "hung-duellist-and-a-false-place", &[ResultFor(&[0]), Replays(0)]),
+    row("W207", "fork-of-the-ninth-seat", &[Void]),
+    row("W207", "fork-of-the-twelfth-seat", &[Void]),
+    row("W314", "two-restarts-and-a-deaf-third", &[SettledIsFinal]),
+    row("W315", "paced-backlog-hides-a-standstill", &[Keeps(&[0])]),
+    row("R232", "a-stick-and-an-outage-at-40-ms", &[BackWithin(0, 300)]),
     // A seat that comes back from behind a full uplink costs no other an input.
     row(
         "W45",

@@ -21,6 +21,11 @@ pub enum SetupError {
     /// The [teams](crate::Details::teams) of the game's starting state don't fit the roster.
     #[error(transparent)]
     Teams(BadRanking),
+    /// The game has a [ranking](crate::Game::ranking) before its first frame.
+    #[error(
+        "the game gives a ranking for its starting state, and must give none until the race is over"
+    )]
+    AlreadyOver,
     /// The roster names another [version](PROTOCOL_VERSION) of the protocol.
     #[error(
         "this race is for version {roster} of the protocol, and this program speaks version {PROTOCOL_VERSION}"

@@ -41,10 +41,24 @@ impl Controls {
         if let Some(last) = self.waiting.pop_back() {
             let before = self.waiting.back().unwrap_or(&self.signed);
             let flicked = (before.bits ^ last.bits) & (last.bits ^ reading.bits) & self.buttons;
-            self.waiting
-                .extend((flicked != 0 && self.waiting.len() + 1 < self.room).then_some(last));
+            if flicked != 0 && self.waiting.len() + 1 < self.room {
+                self.waiting.push_back(last);
+            } else {
+                self.move_up(flicked, last.bits);
+            }
         }
         self.waiting.push_back(reading);
+    }
+
+    /// Has these `buttons` end the queue as they are in `bits`. Each one's changes move up a frame, as far back as one in
+    /// which it had none. So a button loses a press only if it fills the whole queue by itself.
+    fn move_up(&mut self, mut buttons: u64, mut bits: u64) {
+        for at in (0..self.waiting.len()).rev() {
+            let before = at.checked_sub(1).map_or(self.signed, |it| self.waiting[it]).bits;
+            let displaced = self.waiting[at].bits;
+            self.waiting[at].bits = displaced & !buttons | bits & buttons;
+            (buttons, bits) = (buttons & (before ^ displaced), displaced);
+        }
     }
 
     /// The controls for the next frame.

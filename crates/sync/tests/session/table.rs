@@ -24,6 +24,14 @@ pub struct Peer {
     wake: Option<Wake>,
 }
 
+impl Peer {
+    /// Has the session read these controls in the next step.
+    pub fn press(&mut self, controls: u64) {
+        self.holding = Some(controls);
+        self.wake = Some(Wake { at: Time(0), on_datagram: false });
+    }
+}
+
 pub struct Table {
     pub peers: Vec<Peer>,
     /// Says whether to lose a datagram, given its sender, its receiver and some noise.

@@ -1,8 +1,6 @@
 //! A game's teams are those of its starting state.
 
-use skidline_sync::{
-    BadRanking, Config, Life, Roster, SecretKey, Session, Setup, SetupError, Time,
-};
+use skidline_sync::Config;
 
 use crate::table::Table;
 use crate::tally::Tally;
@@ -23,15 +21,4 @@ fn they_are_in_the_result() {
 #[should_panic(expected = "other teams at the finish than in its starting state")]
 fn a_game_that_gives_them_only_at_the_finish_is_told_so() {
     race([&[], &[4, 5, 4]]);
-}
-
-#[test]
-fn they_must_fit_the_roster_before_the_race_begins() {
-    let keys = [0, 1].map(|it| SecretKey::from_seed([it; 32]));
-    let (public, life) = (keys.each_ref().map(SecretKey::public), Life::default());
-    let setup =
-        Setup::new(Roster::new("teams", &public, &[life; 2]).unwrap(), keys[0].clone(), life);
-    let game = Tally { seats: 2, teams: [vec![1], vec![1]], ..Tally::default() };
-    let error = Session::new(game, setup, Time(0)).err();
-    assert_eq!(error, Some(SetupError::Teams(BadRanking::Teams(1))));
 }

@@ -419,3 +419,13 @@ fn marks_that_vouched_for_a_seat_before_its_strike_do_not_bring_it_back() {
     race.roll.amend(Amendment::Strike(seats("7")), &mut race.decisions);
     assert_eq!(race.run(99).decided(), [(7, 6, Why::Late), (7, 78, Why::Returned)]);
 }
+
+#[test]
+#[should_panic(expected = "known issue W47")]
+fn liars_who_leave_remove_nobody_with_their_last_marks() {
+    let mut race = Race { roll: Roll::new(seats("0123456"), seats("012345")), ..Race::full() };
+    let accuse = |mark: &mut Mark| (mark.expired, mark.unheard) = (seats("6"), seats("6"));
+    race.run_to(0).say("012", accuse).leave("012");
+    assert_eq!(race.roll.members().without(seat(6)), seats("345"));
+    assert!(race.roll.members().contains(seat(6)), "known issue W47");
+}

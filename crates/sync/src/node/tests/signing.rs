@@ -67,3 +67,17 @@ fn a_stall_for_a_verdict_is_blamed_on_the_late_seat_and_never_on_a_juror() {
     let cases = [(8, "012345"), (8, "01234"), (4, "01"), (3, "0")];
     assert_eq!(cases.map(blamed), ["7", "7", "3", "2"].map(seats));
 }
+
+#[test]
+fn a_new_process_tells_its_game_of_no_input_for_a_frame_that_its_last_life_played() {
+    let (mut rig, snapshot) = (Rig::started(REBORN), recover::snapshot(120, 121));
+    rig.rule(strike("0", 130)).rule(struck("0", 130)).admit(0, REBORN);
+    rig.offer("1234567", Some(&snapshot)).recover().serve_all(&snapshot).loads();
+    rig.hold("0", 130).hold("1234567", 150).clock_at(140).catch_up();
+    rig.node.sign_inputs();
+    let signed = |event: &Event<u8>| match *event {
+        Event::Signed { frame, .. } => Some(frame.0),
+        _ => None,
+    };
+    assert_eq!(rig.events(signed).first(), Some(&131));
+}

@@ -40,3 +40,26 @@ fn the_queue_is_short_unless_nothing_is_signed_and_ends_with_the_newest_reading(
     controls.forget_presses();
     assert_eq!([controls.take().bits, controls.take().bits], [1, 1]);
 }
+
+#[test]
+fn a_button_that_changes_faster_than_the_frames_costs_the_others_no_press() {
+    let mut dice = crate::fixture::Dice(1);
+    let (mut controls, mut bits) = (Controls::new(0xf), 0);
+    let (mut read, mut signed) = (vec![0], vec![0]);
+    for frame in 0..5_000 {
+        // Button 0 is a wheel. Each of the others gets a tap or a change in every fourth frame.
+        let other = 1 << (frame % 4);
+        let mut changes = [1, 1, 1, other, other][..3 + dice.below(3) as usize].to_vec();
+        changes.rotate_left(dice.below(4) as usize);
+        for change in changes.into_iter().filter(|_| frame < 4_990) {
+            bits ^= change;
+            read.push(bits);
+            controls.read(Reading { bits, at: Time(0) + FRAME * frame });
+        }
+        signed.push(controls.take().bits);
+    }
+    let presses = |all: &[u64]| {
+        [2, 4, 8].map(|bit| all.windows(2).filter(|it| !it[0] & it[1] & bit != 0).count())
+    };
+    assert_eq!((presses(&signed), signed.last()), (presses(&read), read.last()));
+}
