@@ -45,10 +45,17 @@ export async function tabsAlone() {
   await cy.shoot("replay");
 }
 
-/** Only native seats have what a reloaded tab has missed, and they pass on no replays. */
+/** A reloaded tab can't reach the rivals who have what it missed. */
 export async function gapStays() {
   const hosting = native("host", ["host", "--no-relay", "--players=2", "--seconds=15"]);
   const tab = await Tab.open("Tab", await chromium(), SMALL);
+  await tab.page.evaluateOnNewDocument(() => {
+    window.WebSocket = class extends WebSocket {
+      constructor(url) {
+        super(url.replace("-replay-", "-elsewhere-"));
+      }
+    };
+  });
   await tab.enter(`${await hosting.says(/http:\S+#race=\S+/)}&bot`);
   await tab.shows(240);
   await tab.away(() => sleep(5000));

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nextEvening, seenAgain } from "./afterwards.mjs";
 import { setClocks, sleepers } from "./clocks.mjs";
 import { figures } from "./figures.mjs";
 import { gapStays, tabsAlone, thumb } from "./keeping.mjs";
@@ -541,6 +542,10 @@ const tests = {
     await until("it is over", async () => (await stayer.state()).phase === "over", 130);
     for (const what of ["abandonment", "roster"]) fs.writeFileSync(`${out}/${what}.json`, await stayer.save(what));
     console.log(sh(`${skidline} verify --abandonment ${out}/abandonment.json --roster ${out}/roster.json`));
+    const reason = await stayer.text("#text");
+    await stayer.page.reload();
+    await stayer.reaches("over");
+    assert.equal(await stayer.text("#text"), reason);
   },
 
   /** Whatever is missing is named. */
@@ -576,6 +581,12 @@ const tests = {
   wrong_file: wrongFile,
   lobby,
   upright,
+  missed_result: missedResult,
+  hidden_finish: hiddenFinish,
+  last_screen: lastScreen,
+  native_fills_gap: nativeFillsGap,
+  seen_again: seenAgain,
+  next_evening: nextEvening,
 
   figures: () => figures(["ticket", "link", "link", "chromium", "chromium", "unpainted", "firefox"]),
   /** The same network with no browser: by WebRTC alone, and by iroh alone. */

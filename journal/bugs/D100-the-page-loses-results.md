@@ -1,6 +1,6 @@
 # D100. The page loses results, and saves replays that don't play
 
-**State:** fixed, but a native rival fills no gap. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 On a phone, "Race again" came up under a thumb that was still tapping, and the unsaved result was gone after 0.7 s. After a reload in mid-race, and in 2 of 11 races with a pause of 5 or 8 s, "Save replay" saved a file that
@@ -23,8 +23,11 @@ A tab held one result, and its replay only in memory. A seat that rejoins from a
 
 It fetches a rival's whole file, and from all rivals in turn. Asking for the gap alone would be less to send, but the page would have to know the format of a line.
 
+Native seats answer too, by the same code (`crates/lobby/src/swap.rs`), unless they hide their address. Only a key of the roster gets a link, where any visitor of the room did.
+
 ## Tests
-In `.ci/browsers`: `thumb`, which went to the lobby before; `tabs_alone`, in which one of three tabs is away for 5 s; and `gap_stays`, which has only native rivals, and was offered a broken file before.
+In `.ci/browsers`: `thumb`, which went to the lobby before; `tabs_alone`, in which one of three tabs is away for 5 s; `native_fills_gap`, which has only native rivals; and `gap_stays`, which can't reach them, and was offered a broken file before.
 
 ## Cost
 The page runs the race once more at the finish, on its own thread. A tab with a rival who came by the link stays at the introducer for a minute after it, so a host's server ends that much later.
+A native seat with such a rival exits only when nobody has asked it for 2 s, which holds it for 10 s at most.

@@ -8,10 +8,12 @@ mod card;
 mod link;
 mod lookout;
 mod room;
+mod swap;
 mod visit;
 
 pub use card::{Card, LOBBY_WAIT, Player};
 pub use link::{BadLink, Link, Secret, from_code, to_code};
 pub use lookout::{Advice, Lookout};
 pub use room::{Door, Hello, Notice, Refusal, Room};
+pub use swap::Swap;
 pub use visit::{HostGone, Visit};

@@ -17,6 +17,7 @@ use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
 use crate::feed::Feed;
 use crate::locker::{Heat, Locker, on_disk};
+use crate::reel::Reel;
 use crate::screen::Screen;
 use crate::ways::{Survey, Ways};
 
@@ -120,6 +121,7 @@ fn run_unless(
     }
     say!("You have seat {seat}. The roster and the result go to {}", folder.display());
 
+    ways.reel.take().into_iter().for_each(Reel::stop);
     let (mut meshes, links) = ways.mesh(card, &roster, &key, seat)?;
     let (mut game, path) = (Watched::new(card.game()), folder.join(format!("seat-{seat}.jsonl")));
     let trace =
@@ -139,6 +141,7 @@ fn run_unless(
         }
         started => started?,
     };
+    ways.reel = links.has_webrtc().then(|| Reel::open(card.clone(), key.clone(), data.clone()));
     if let Some(feed) = &mut ways.feed {
         player.observe(feed.open(card, key, &roster));
     }

@@ -2,13 +2,15 @@
 
 use std::io::{BufRead, BufReader, ErrorKind::AddrInUse, Read};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
-use std::path::PathBuf;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use skidline_net::fresh_key;
+use skidline_sync::Hash;
 use skidline_terminal::say;
 use skidline_webrtc::{Endpoint, IceServer, Introducer, Meeting};
 
@@ -20,14 +22,16 @@ const IDLE: Duration = Duration::from_secs(15);
 const LOOK: Duration = Duration::from_secs(1);
 /// How long whatever has the port gets to show that it is such a server.
 const GREETING: Duration = Duration::from_secs(5);
+/// A browser shows its kept races only at the address where they were raced. Linux gives out none of these by itself.
+const USUAL_PORTS: Range<u16> = 61_000..65_000;
 const ANNOUNCEMENT: &str = "The page is at ";
 const NOT_BUILT: &str = "the page for browsers is not built: `cargo page` builds it";
 
 #[derive(clap::Args, Clone)]
 pub struct ServerArgs {
-    /// Where to serve the page and introduce browsers. Port 0 is any that is free.
-    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:0")]
-    listen: SocketAddr,
+    /// Where to serve the page and introduce browsers. Port 0 is any that is free [default: the same port each time, on every network]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
     /// The folder with the built page [default: the one that `cargo page` makes]
     #[arg(long, value_name = "DIR")]
     page: Option<PathBuf>,
@@ -49,6 +53,9 @@ pub struct ServeArgs {
     // "The introducer" in `journal/webrtc.md`.
     #[arg(long, hide = true)]
     until_idle: bool,
+    /// The port to try first without `--listen`.
+    #[arg(long, hide = true, default_value_t = USUAL_PORTS.start)]
+    usual_port: u16,
 }
 
 #[derive(clap::Args)]
@@ -97,19 +104,30 @@ impl ServerArgs {
             .context(NOT_BUILT)
     }
 
-    fn spawn(&self) -> Result<Child> {
+    /// Each data folder and setting has its own, so that a server which is found there is one like this.
+    fn usual_port(&self, data: &Path) -> u16 {
+        let page = self.page.as_deref().unwrap_or(Path::new(""));
+        let settings = format!("{} {} {}", data.display(), page.display(), self.ice.join(" "));
+        let [low, high, ..] = Hash::of(settings.as_bytes()).0;
+        USUAL_PORTS.start + u16::from_le_bytes([low, high]) % USUAL_PORTS.len() as u16
+    }
+
+    fn spawn(&self, usual_port: u16) -> Result<Child> {
         let mut command = detached()?;
-        command.args(["serve", "--until-idle", "--listen", &self.listen.to_string(), "--page"]);
+        command.args(["serve", "--until-idle", &format!("--usual-port={usual_port}")]);
+        command.args(self.listen.map(|it| format!("--listen={it}"))).arg("--page");
         command.arg(self.page()?).args(self.ice.iter().map(|server| format!("--ice={server}")));
         Ok(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?)
     }
 }
 
-pub fn serve(ServeArgs { server, until_idle }: ServeArgs) -> Result<()> {
+pub fn serve(ServeArgs { server, until_idle, usual_port }: ServeArgs) -> Result<()> {
     let page = Some(server.page()?);
     let ice_servers = server.ice.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
-    let listener = TcpListener::bind(server.listen);
-    let listener = listener.with_context(|| format!("can't listen on {}", server.listen))?;
+    let usual = [usual_port, 0].map(|port| (Ipv4Addr::UNSPECIFIED, port).into());
+    let places = server.listen.map_or(usual.into(), |it| vec![it]);
+    let listener = TcpListener::bind(&places[..]);
+    let listener = listener.with_context(|| format!("can't listen on {}", places[0]))?;
     say!("{ANNOUNCEMENT}{}", url_of(listener.local_addr()?));
     Ok(Introducer { page, ice_servers, until_idle: until_idle.then_some(IDLE) }.serve(listener)?)
 }
@@ -118,7 +136,7 @@ impl LinkArgs {
     /// The address of the link's server, if there is to be a link.
     ///
     /// The host's own is a process apart. It outlives a crash of the host's, so browsers can still reload, and the host come back.
-    pub fn start_server(&self) -> Result<Option<String>> {
+    pub fn start_server(&self, data: &Path) -> Result<Option<String>> {
         let LinkArgs { server: None, no_link: false, own } = self else {
             return Ok(self.server.clone());
         };
@@ -126,18 +144,20 @@ impl LinkArgs {
             say!("There is no link, because {problem}.");
             return Ok(None);
         }
-        let mut child = own.spawn()?;
+        let port = own.usual_port(data);
+        if own.listen.is_none()
+            && let Some(url) = server_at((Ipv4Addr::UNSPECIFIED, port).into())?
+        {
+            return Ok(Some(url));
+        }
+        let mut child = own.spawn(port)?;
         let mut said = String::new();
         child.stdout.take().map(|it| BufReader::new(it).read_line(&mut said)).transpose()?;
         if let Some(address) = said.trim().strip_prefix(ANNOUNCEMENT) {
             return Ok(Some(address.into()));
         }
         child.stderr.take().map(|mut it| it.read_to_string(&mut said)).transpose()?;
-        // That of a host who crashed stays for as long as anyone waits in it.
-        let url = url_of(own.listen);
-        let is_taken = TcpListener::bind(own.listen).is_err_and(|it| it.kind() == AddrInUse);
-        if is_taken && has_an_introducer(&url)? {
-            say!("The link uses the server that is at {url} already, with its own page and --ice.");
+        if let Some(url) = own.listen.map(server_at).transpose()?.flatten() {
             return Ok(Some(url));
         }
         bail!("the link's server did not start: {}", said.trim())
@@ -148,16 +168,27 @@ impl LinkArgs {
     pub fn keep_server_up(&self, address: &str, endpoint: Endpoint) {
         let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
         let (None, Some(port)) = (&self.server, port) else { return };
-        let own = ServerArgs { listen: (self.own.listen.ip(), port).into(), ..self.own.clone() };
+        let ip = self.own.listen.map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.ip());
+        let own = ServerArgs { listen: Some((ip, port).into()), ..self.own.clone() };
         thread::spawn(move || {
             loop {
                 thread::sleep(LOOK);
                 if !endpoint.is_introduced() {
-                    let _ = own.spawn().and_then(|server| Ok(server.wait_with_output()?));
+                    let _ = own.spawn(port).and_then(|server| Ok(server.wait_with_output()?));
                 }
             }
         });
     }
+}
+
+/// The server of an earlier host, which stays for as long as anyone waits in it.
+fn server_at(address: SocketAddr) -> Result<Option<String>> {
+    let url = url_of(address);
+    let is_taken = TcpListener::bind(address).is_err_and(|it| it.kind() == AddrInUse);
+    Ok((is_taken && has_an_introducer(&url)?).then(|| {
+        say!("The link uses the server that is at {url} already, with its own page and --ice.");
+        url
+    }))
 }
 
 fn has_an_introducer(url: &str) -> Result<bool> {

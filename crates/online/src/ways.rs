@@ -11,6 +11,7 @@ use skidline_sync::{Roster, Seat, Seats, SecretKey, Wake};
 use skidline_webrtc::{Endpoint, Meeting};
 
 use crate::feed::Feed;
+use crate::reel::Reel;
 
 /// What a player has before there is a race. One who came by a link has only the endpoint.
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub struct Ways {
     pub endpoint: Option<Endpoint>,
     /// The way to spectators, for a player who lets them watch.
     pub feed: Option<Feed>,
+    /// The way to tabs that have missed part of the latest race.
+    pub reel: Option<Reel>,
 }
 
 /// Both, as one race's transport.
@@ -75,6 +78,11 @@ impl Ways {
 }
 
 impl Survey {
+    /// Never so for a player who hides its address.
+    pub fn has_webrtc(&self) -> bool {
+        self.endpoint.is_some()
+    }
+
     pub fn to_text(&self) -> String {
         let paths = Seats::ALL.iter().filter_map(|seat| self.links.as_ref()?.path(seat));
         let (direct, relayed): (Vec<_>, Vec<_>) = paths.partition(|&path| path == Path::Direct);

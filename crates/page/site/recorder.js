@@ -11,7 +11,7 @@ const TURN_MS = 20;
 const patiently = (promise, otherwise) => Promise.race([promise, new Promise((resolve) => setTimeout(resolve, PATIENCE_MS, otherwise))]);
 
 export class Recorder {
-  /** The latest: its `id`, its `inputs` before this page and `since`, and from its result on its `reel`, `file` and `excuse`. */
+  /** The latest: its `id`, its `inputs` before this page and `since`, its `search` for a result, and from that on its `reel`, `file` and `excuse`. */
   #race = {};
 
   constructor(wasm, racer) {
@@ -29,27 +29,44 @@ export class Recorder {
     const [race, lines] = [this.#race, this.racer.take_replay()];
     if (lines.length > 0) race.since.push(lines), keepInputs(race.id, lines);
     if (status.phase === "over") this.#finish(race, status, locker);
+    this.#search(race, status.lacks_result, locker);
     this.#turn(race);
   }
 
   stop() {
+    this.#search(this.#race, false);
     this.#race.reel?.stop();
     this.#race.isStopped = true;
   }
 
   #finish(race, { names, notes, own, text }, locker) {
     const { result, abandonment } = locker;
-    const shown = JSON.stringify([names, notes]);
+    const shown = JSON.stringify([names, notes, Boolean(result)]);
     if (shown === race.shown) return;
     if (result || abandonment) keepRace({ id: race.id, names, notes, own, text, result, abandonment, roster: this.racer.roster() });
-    if (!race.shown) race.excuse = result ? "Checking the replay…" : "There is no replay, as this tab has no result to check one by.";
-    if (!race.shown && result) this.#openReel(race, JSON.stringify(locker));
-    race.shown = shown;
+    if (!race.hasResult) race.excuse = result ? "Checking the replay…" : "There is no replay, as this tab has no result to check one by.";
+    if (!race.hasResult && result) this.#openReel(race, JSON.stringify(locker));
+    [race.shown, race.hasResult] = [shown, Boolean(result)];
+  }
+
+  /** Asks the rivals for the result, for as long as the seat lacks it. */
+  #search(race, isLacking, locker) {
+    if (isLacking && !race.search) {
+      const reel = new this.wasm.Reel(JSON.stringify(locker), new Uint8Array());
+      const turns = setInterval(() => reel.poll() || clearInterval(turns), TURN_MS);
+      race.search = reel;
+    }
+    const result = race.search?.result();
+    if (isLacking && !result) return;
+    race.search?.stop();
+    race.search = null;
+    if (isLacking) this.racer.take_result(result);
   }
 
   async #openReel(race, locker) {
     const [inputs, kept] = await Promise.all([patiently(race.inputs, []), patiently(replayOf(race.id))]);
     race.file = kept;
+    if (kept && race === this.#race) this.racer.take_times(kept);
     race.reel = new this.wasm.Reel(locker, new Uint8Array(await new Blob([...inputs, ...race.since]).arrayBuffer()));
     if (race.isStopped) race.reel.stop();
     const turns = setInterval(() => this.#turn(race) || clearInterval(turns), TURN_MS);
@@ -61,6 +78,7 @@ export class Recorder {
     if (race.reel && !race.file) {
       [race.file, race.excuse] = [race.reel.file(), race.reel.excuse()];
       if (race.file) keepReplay(race.id, race.file);
+      if (race.file && race === this.#race) this.racer.take_times(race.file);
     }
     const { file, excuse = "" } = this.#race;
     $("save-replay").disabled = !file;

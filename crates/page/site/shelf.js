@@ -26,7 +26,8 @@ export const replayOf = (id) => ask((it) => it.get(["replay", id]));
 
 /** `race` has its `id`, what the result's screen shows, and the files. */
 export async function keepRace(race) {
-  const [all, now] = await Promise.all([newestFirst(), ask((it) => it.put({ ...race, at: Date.now() }, ["race", race.id])).then(Date.now)]);
+  const added = store((it) => it.add({ ...race, at: Date.now() }, ["race", race.id]));
+  const [all, now] = await Promise.all([newestFirst(), added.catch(() => amend(race)).then(Date.now)]);
   // Never this one, however the clock has been set.
   for (const { id } of all.filter((it) => it.id !== race.id).slice(MOST_RACES - 1)) {
     for (const kind of ["race", "replay", "inputs"]) ask((it) => it.delete(under(kind, id)));
@@ -35,6 +36,15 @@ export async function keepRace(race) {
   const old = inputs.filter(([, id, page]) => id !== race.id && now - page > INPUTS_FOR_MS);
   for (const id of new Set(old.map(([, id]) => id))) ask((it) => it.delete(under("inputs", id)));
   await showShelf();
+}
+
+/** A race that is kept only ever gains its result, or its times. */
+async function amend(race) {
+  const kept = await ask((it) => it.get(["race", race.id]));
+  const worth = (it) => (it.result ? 1 + (it.notes ?? []).filter(Boolean).length : 0);
+  if (kept && worth(race) <= worth(kept)) return;
+  const amended = kept?.result ? { ...kept, notes: race.notes } : { ...race, abandonment: race.abandonment ?? kept?.abandonment };
+  await ask((it) => it.put({ ...amended, at: kept?.at ?? Date.now() }, ["race", race.id]));
 }
 
 export async function showShelf() {

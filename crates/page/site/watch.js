@@ -1,30 +1,63 @@
 // A spectator: `#watch=…` is a link to one race, and `#follow=…` to whatever race a player is in. docs/watching.md has both.
 
-import { $, download, enter, fail, fitCanvas, list, paint } from "./screen.js";
+import { $, download, enter, fail, fitCanvas, list, paint, warn } from "./screen.js";
 
 export { needs } from "./race.js";
 
 // How many other spectators it feeds, unless `&places=` says otherwise.
 const PLACES = 2;
 
+/** This tab's latest race: its `hash`, the `follow` link that led to it, and once it is `seen` the screen and the files. No feed outlasts a race. */
+const KEPT = "skidline/watched";
+
+function recall() {
+  try {
+    const kept = JSON.parse(sessionStorage.getItem(KEPT));
+    return kept?.hash === location.hash ? kept : {};
+  } catch {
+    return {};
+  }
+}
+
+function keep(race) {
+  try {
+    sessionStorage.setItem(KEPT, JSON.stringify({ ...race, hash: location.hash }));
+  } catch {
+    warn("This browser won't store the result, so save it before you reload.");
+  }
+}
+
+function show({ status: { phase, ranking, link, text, ...rest }, result, roster }) {
+  enter(phase);
+  Object.assign(document.body.dataset, rest);
+  $("text").textContent = text;
+  list(ranking);
+  for (const [what, file] of Object.entries({ result, roster })) {
+    Object.assign($(`save-${what}`), { disabled: !file, onclick: () => download(`${what}.json`, file) });
+  }
+}
+
 export function run(wasm, options) {
   const [link, ...more] = location.href.split("&");
+  const { follow = options.has("follow") && location.href, seen } = recall();
+  Object.assign($("again"), { textContent: "Watch the next race", hidden: !follow, onclick: () => location.replace(follow) });
+  if (seen) return show(seen);
+
   const viewer = new wasm.Viewer($("track"), link, Number(options.get("places") ?? PLACES));
   let shown;
   function update() {
     viewer.tick();
     const text = viewer.status();
     if (text === shown) return;
-    const { phase, ranking, link: race, text: words, ...rest } = JSON.parse((shown = text));
-    enter(phase);
-    Object.assign(document.body.dataset, rest);
-    $("text").textContent = words;
-    list(ranking);
-    $("save-result").disabled = !viewer.result();
+    const status = JSON.parse((shown = text));
+    const seen = status.phase === "seen" ? { status, result: viewer.result(), roster: viewer.roster() } : { status };
     // That link needs the player no longer, so it outlasts a reload, and is the one to pass on.
-    if (race && options.has("follow") && location.hash.startsWith("#follow")) {
-      history.replaceState(null, "", [race.slice(race.indexOf("#")), ...more].join("&"));
+    if (status.link && location.hash.startsWith("#follow")) {
+      history.replaceState(null, "", [status.link.slice(status.link.indexOf("#")), ...more].join("&"));
+      keep({ follow });
     }
+    if (seen.result) keep({ follow, seen });
+    show(seen);
   }
 
   let hasFailed = false;
@@ -53,8 +86,4 @@ export function run(wasm, options) {
     event.preventDefault();
     viewer.follow_next();
   });
-  $("save-result").onclick = () => download("result.json", viewer.result());
-  $("save-roster").onclick = () => download("roster.json", viewer.roster());
-  Object.assign($("again"), { textContent: "Watch the next race", hidden: !options.has("follow") });
-  $("again").onclick = () => location.replace([link, ...more].join("&"));
 }

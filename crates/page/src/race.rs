@@ -9,8 +9,8 @@ use skidline_lobby::{
     Advice, Card, HostGone, LOBBY_WAIT, Link, Lookout, Notice, Room, Secret, Visit,
 };
 use skidline_sync::{
-    Bytes, Config, Frame, Life, Outcome, PROTOCOL_VERSION, RaceResult, Seat, SecretKey, Setup,
-    Time, USUAL_SEATS,
+    Bytes, Config, Ending, Frame, Life, Obstacle, Outcome, PROTOCOL_VERSION, RaceResult, Seat,
+    SecretKey, Setup, Statement, Time, USUAL_SEATS,
 };
 use skidline_watch::webrtc::{Booth, Follow, Venue};
 use skidline_webrtc::{Endpoint, Player, now, random};
@@ -44,10 +44,17 @@ pub struct Locker {
     /// What goes beside each place of its ranking.
     #[serde(default)]
     notes: Vec<String>,
+    /// How the race ended for this seat, in words, and whether the player left it.
+    summary: Option<String>,
+    #[serde(default)]
+    has_left: bool,
     /// The signed record of a race that broke off with no result.
     abandonment: Option<String>,
     /// The player has asked for another race since.
     wants_more: bool,
+    /// There was none to be had.
+    #[serde(default)]
+    was_turned_back: bool,
     /// If spectators may watch through this seat, how many seconds behind.
     feed: Option<u32>,
 }
@@ -75,6 +82,8 @@ struct Status {
     is_busy: bool,
     /// The host, or the server, is not there.
     is_unanswered: bool,
+    /// The race may have a result that only the rivals can give this tab.
+    lacks_result: bool,
     /// The STUN and TURN servers that it does without.
     servers: Vec<String>,
 }
@@ -125,8 +134,11 @@ impl Locker {
             is_over: false,
             result,
             notes: Vec::new(),
+            summary: None,
+            has_left: false,
             abandonment: None,
             wants_more: false,
+            was_turned_back: false,
             feed: None,
         }
     }
@@ -301,6 +313,16 @@ impl Racer {
                 (self.locker.is_over, self.locker.result) =
                     (true, ending.result().map(RaceResult::to_json));
                 self.locker.abandonment = player.abandonment().map(|it| it.to_json());
+                self.locker.has_left = player.has_left();
+                if let Stage::Over(verdict) = &mut self.scene.stage {
+                    if matches!(
+                        ending,
+                        Ending::NoQuorum(Obstacle::NotAdmitted | Obstacle::Absent(_))
+                    ) {
+                        verdict.summary += ". The race may have ended without you";
+                    }
+                    self.locker.summary = Some(verdict.summary.clone());
+                }
                 let statement = ending.result().and_then(|it| it.verify(player.roster()).ok());
                 self.end = statement.and_then(|it| match it.outcome {
                     Outcome::Finished { frame, ranking, .. } => Some((frame, ranking, it.removed)),
@@ -310,12 +332,7 @@ impl Racer {
             if let Some((last, ranking, removed)) = &self.end {
                 // An earlier frame may rest on guesses.
                 let has_times = self.scene.race.frame() >= *last;
-                let note = |seat: &Seat| match removed.contains(seat) {
-                    true if self.scene.left.contains(*seat) => "left".into(),
-                    true => "removed".into(),
-                    false => self.scene.time_of(*seat).filter(|_| has_times).unwrap_or_default(),
-                };
-                self.locker.notes = ranking.iter().map(note).collect();
+                self.locker.notes = notes(&self.scene, ranking, removed, has_times);
                 self.end.take_if(|_| has_times);
             }
             if player.is_done() {
@@ -365,6 +382,34 @@ impl Racer {
         if matches!(self.phase, Phase::Over) { self.gather(random()) } else { Ok(()) }
     }
 
+    /// Ends the race with a verified `result` from a rival, while the status is `lacks_result`.
+    pub fn take_result(&mut self, result: String) -> Result<(), JsError> {
+        let Some(card) = self.locker.card.clone().filter(|_| self.lacks_result()) else {
+            return Ok(());
+        };
+        (self.locker.is_over, self.locker.result) = (true, Some(result));
+        (self.phase, self.doubt) = (Phase::Over, None);
+        self.endpoint.take_if(|_| self.room.is_none());
+        self.recall(&card)
+    }
+
+    /// Takes the times from the race's replay, if the screen has not come to the last frame.
+    pub fn take_times(&mut self, file: &[u8]) {
+        if !self.locker.notes.is_empty() && !self.locker.notes.iter().any(String::is_empty) {
+            return;
+        }
+        let Some(mut rerun) = crate::reel::rerun(file) else { return };
+        rerun.seek(rerun.race.last);
+        let mut scene = Scene::new(rerun.race.game.clone(), self.scene.seat);
+        scene.race.clone_from(&rerun.states()[1]);
+        rerun.race.changes.iter().for_each(|&(_, seat, change, why)| scene.rule(seat, change, why));
+        if let Statement { outcome: Outcome::Finished { ranking, .. }, removed, .. } =
+            &rerun.race.statement
+        {
+            (self.locker.notes, self.end) = (notes(&scene, ranking, removed, true), None);
+        }
+    }
+
     /// What to store, as JSON.
     pub fn locker(&self) -> Result<String, JsError> {
         Ok(serde_json::to_string(&self.locker)?)
@@ -411,6 +456,7 @@ impl Racer {
                 status.names =
                     verdict.ranking.iter().map(|&it| self.scene.names[it].clone()).collect();
                 status.notes = self.locker.notes.clone();
+                status.is_unanswered = self.locker.was_turned_back;
                 status.own = verdict.ranking.iter().position(|&it| it == self.scene.seat);
                 (status.phase, status.text) = ("over", verdict.summary.clone());
             }
@@ -422,6 +468,7 @@ impl Racer {
             _ => status.phase = "racing",
         }
         status.watch_link = self.locker.feed.map(|_| self.follow().to_string());
+        status.lacks_result = self.lacks_result();
         status.is_busy = matches!(self.phase, Phase::Racing(..));
         status.seat = Some(self.scene.seat).filter(|_| status.phase != "lobby");
         Ok(serde_json::to_string(&status)?)
@@ -431,6 +478,16 @@ impl Racer {
 impl Racer {
     fn is_host(&self) -> bool {
         self.key.public() == self.locker.link.host
+    }
+
+    fn lacks_result(&self) -> bool {
+        self.locker.result.is_none()
+            && !self.locker.has_left
+            && match &self.phase {
+                Phase::Racing(player, _) => self.locker.is_over || player.obstacle().is_some(),
+                Phase::Over => true,
+                Phase::Lobby { .. } => false,
+            }
     }
 
     fn follow(&self) -> Follow {
@@ -511,7 +568,8 @@ impl Racer {
         self.end = None;
         self.phase = Phase::Racing(Box::new(player), Live::default());
         let locker = &mut self.locker;
-        (locker.abandonment, locker.notes) = (None, Vec::new());
+        (locker.abandonment, locker.notes, locker.summary) = Default::default();
+        (locker.has_left, locker.was_turned_back) = (false, false);
         (locker.card, locker.result, locker.is_over, locker.wants_more) =
             (Some(card), None, false, false);
         Ok(())
@@ -528,6 +586,7 @@ impl Racer {
     fn turn_back(&mut self, why: impl std::error::Error) -> Result<(), JsError> {
         let Some(card) = self.locker.card.clone() else { return Err(why.into()) };
         (self.phase, self.endpoint, self.locker.wants_more) = (Phase::Over, None, false);
+        self.locker.was_turned_back = true;
         self.recall(&card)?;
         if let Stage::Over(verdict) = &mut self.scene.stage {
             verdict.summary += &format!(". There is no next race, since {why}");
@@ -543,7 +602,11 @@ impl Racer {
             Some(result) => Verdict::of_result(&result, &card.roster()?, &self.scene.names),
             None => Verdict {
                 ranking: Vec::new(),
-                summary: "You have no result of this race".into(),
+                summary: self
+                    .locker
+                    .summary
+                    .clone()
+                    .unwrap_or("You have no result of this race".into()),
                 verified: false,
             },
         });
@@ -568,6 +631,16 @@ impl Racer {
             Scene { names: card.names(), prompt: String::new(), ..Scene::new(card.game(), seat) };
         Ok(())
     }
+}
+
+/// What goes beside each place of the ranking.
+fn notes(scene: &Scene, ranking: &[Seat], removed: &[Seat], has_times: bool) -> Vec<String> {
+    let note = |seat: &Seat| match removed.contains(seat) {
+        true if scene.left.contains(*seat) => "left".into(),
+        true => "removed".into(),
+        false => scene.time_of(*seat).filter(|_| has_times).unwrap_or_default(),
+    };
+    ranking.iter().map(note).collect()
 }
 
 fn lobby_text(notice: &Option<Notice>, is_host: bool, is_introduced: bool) -> &'static str {

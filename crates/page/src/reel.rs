@@ -1,127 +1,93 @@
-//! A finished race's replay, which is offered only once it has been seen to play.
+//! A finished race's result and replay. The replay is offered only once it has been seen to play.
 //!
-//! A tab that was away has a gap in its own. The tabs of a race meet afterwards, in a room apart, and one with a gap
-//! fetches the others' inputs. Those are signed, so nobody is trusted: the file either plays or it doesn't.
+//! A tab that was away has a gap in its own, and may have missed the result. It fetches those from its rivals.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use skidline_kart::{Rules, Skidline};
-use skidline_sync::{MAX_DATAGRAM, PublicKey, SecretKey, Time, USUAL_SEATS};
+use skidline_lobby::Swap;
+use skidline_sync::{Recording, Roster, SecretKey};
 use skidline_watch::Rerun;
-use skidline_webrtc::{Datagram, Endpoint, Meeting, now};
+use skidline_webrtc::now;
 use wasm_bindgen::prelude::*;
 
 use crate::race::Locker;
 
-const PART: usize = MAX_DATAGRAM - 16;
-/// 39 MB, which is twice an hour's race of eight.
-const MOST_PARTS: usize = 1 << 15;
-/// As many parts as a link takes at once.
-const BURST: usize = 4;
-/// How long it waits for a part that is new, and how long it stays for a rival who may ask.
+/// How long it waits for a part that is new, once it has the result.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// How long it stays for a rival who may ask, where that would keep a native host's server from ending.
 const STAY: Duration = Duration::from_secs(60);
 
 const FETCHING: &str = "Fetching the part of the replay that this tab missed from the others…";
-const GAP: &str = "There is no replay here: this tab missed part of the race, and could not get it from a rival's tab. \
+const GAP: &str = "There is no replay here: this tab missed part of the race, and could not get it from a rival. \
     Anyone who was there throughout has the whole of it.";
-
-#[derive(Serialize, Deserialize)]
-enum Message {
-    Ask(Vec<usize>),
-    Part { at: usize, of: usize, bytes: Vec<u8> },
-}
 
 #[wasm_bindgen]
 pub struct Reel {
-    /// The roster and the result, with which the file begins.
-    head: Vec<u8>,
+    roster: Roster,
+    /// The file begins with this and the result.
+    roster_json: String,
+    result: Option<String>,
     own: Vec<u8>,
     whole: Option<Vec<u8>>,
-    /// The rivals whose inputs it has yet to try, with the next to be asked first.
-    sources: Vec<Source>,
-    rivals: Vec<PublicKey>,
-    endpoint: Option<Endpoint>,
-    /// When a new part last came, and when it was last asked for one.
-    helped: Time,
-    needed: Time,
-}
-
-struct Source {
-    key: PublicKey,
-    count: Option<usize>,
-    parts: BTreeMap<usize, Vec<u8>>,
-    /// It goes round and round the parts that are missing, so that one which is lost is asked for again.
-    next: usize,
+    swap: Option<Swap>,
+    patience: Duration,
+    stay: Duration,
 }
 
 #[wasm_bindgen]
 impl Reel {
-    /// `locker` has the race's result, and `own` is all that this seat has recorded of it.
+    /// `own` is all that this seat has recorded of the race in `locker`. If that has no result, it only fetches one.
     #[wasm_bindgen(constructor)]
     pub fn new(locker: &str, own: Vec<u8>) -> Result<Reel, JsError> {
         let locker: Locker = serde_json::from_str(locker)?;
-        let (Some(card), Some(roster), Some(result)) =
-            (&locker.card, locker.roster(), &locker.result)
-        else {
-            return Err(JsError::new("the race has no result"));
+        let (Some(card), Some(roster_json)) = (&locker.card, locker.roster()) else {
+            return Err(JsError::new("there has been no race"));
+        };
+        let is_native = card.players.iter().any(|it| it.address.is_some());
+        let (offered, patience, stay) = match &locker.result {
+            Some(result) => (
+                [result.as_bytes(), &own].concat(),
+                PATIENCE,
+                if is_native { STAY } else { Duration::MAX },
+            ),
+            // The others may have all of the race before them.
+            None => {
+                (Vec::new(), 2 * Duration::from_secs(card.seconds.into()) + STAY, Duration::ZERO)
+            }
         };
         let key = SecretKey::from_seed(locker.seed.0);
-        let by_link = card.players.iter().filter(|it| it.address.is_none() && !it.bot);
-        let rivals = Vec::from_iter(by_link.map(|it| it.key).filter(|it| *it != key.public()));
-        let room = format!("{}-replay-{}", card.room(), card.heat);
-        let meeting = Meeting::new(&locker.link.introducer, room);
-        let endpoint = (!rivals.is_empty()).then(|| Endpoint::open(key, &meeting).ok()).flatten();
-        let head = [roster.as_bytes(), b"\n", result.as_bytes()].concat();
-        let whole = playable(&[&head, &own]);
-        let mut sources = Vec::new();
-        if let Some(endpoint) = &endpoint {
-            endpoint.admit_strangers(USUAL_SEATS);
-            for &key in rivals.iter().filter(|_| whole.is_none()) {
-                endpoint.connect(key);
-                sources.push(Source { key, count: None, parts: BTreeMap::new(), next: 0 });
-            }
-        }
-        Ok(Reel { head, own, whole, sources, rivals, endpoint, helped: now(), needed: now() })
+        let swap = Swap::open(card, &locker.link.introducer, key, offered);
+        let (roster, result) = (card.roster()?, locker.result);
+        let mut reel = Reel { roster, roster_json, result, own, whole: None, swap, patience, stay };
+        reel.whole = reel.playable(&[&reel.own]);
+        reel.swap.iter_mut().filter(|_| reel.whole.is_none()).for_each(Swap::fetch);
+        Ok(reel)
     }
 
     /// Call it at each refresh or so, and from a timer. Says whether it has more to do.
     pub fn poll(&mut self) -> bool {
-        let Some(endpoint) = self.endpoint.clone() else { return false };
-        let send = |to: &PublicKey, message: &Message| {
-            endpoint.send(to, &postcard::to_stdvec(message).unwrap_or_default())
-        };
-        while let Some(Datagram { from, bytes, .. }) = endpoint.receive() {
-            match postcard::from_bytes(&bytes) {
-                Ok(Message::Ask(wanted)) if self.rivals.contains(&from) => {
-                    self.needed = now();
-                    let of = self.own.len().div_ceil(PART);
-                    for at in wanted.into_iter().take(BURST) {
-                        let Some(bytes) = self.own.chunks(PART).nth(at) else { continue };
-                        send(&from, &Message::Part { at, of, bytes: bytes.into() });
-                    }
-                }
-                Ok(Message::Part { at, of, bytes }) => self.take_part(from, at, of, bytes),
-                _ => {}
-            }
+        if let Some(file) = self.swap.as_mut().and_then(Swap::poll) {
+            let Recording { result, inputs, .. } = Recording::split(&file);
+            self.whole = self.playable(&[inputs]).or_else(|| self.playable(&[&self.own, inputs]));
+            let proved = || Some(result.filter(|it| it.verify(&self.roster).is_ok())?.to_json());
+            self.result = self.result.take().or_else(proved);
         }
-        if now() - self.helped > PATIENCE {
-            self.sources.drain(..).for_each(|it| endpoint.release(&it.key));
+        let Some(swap) = &mut self.swap else { return false };
+        if self.whole.is_some() || now() - swap.helped > self.patience {
+            swap.stop_fetching();
         }
-        // In turn, so that a rival who is slow holds up no other.
-        if let Some(at) = self.sources.iter().position(|it| endpoint.is_linked(&it.key)) {
-            let source = &mut self.sources[at];
-            send(&source.key.clone(), &Message::Ask(source.wanted()));
-            self.sources.rotate_left(at + 1);
-        }
-        self.endpoint.take_if(|_| self.sources.is_empty() && now() - self.needed > STAY).is_none()
+        self.swap.take_if(|it| !it.is_fetching() && now() - it.needed >= self.stay).is_none()
     }
 
     /// Gives up its links, which the next race would share an uplink with.
     pub fn stop(&mut self) {
-        (self.endpoint, self.sources) = (None, Vec::new());
+        self.swap = None;
+    }
+
+    /// The race's `result.json`, which verifies.
+    pub fn result(&self) -> Option<String> {
+        self.result.clone()
     }
 
     /// The race as one file for `#replay`, if that plays.
@@ -131,41 +97,19 @@ impl Reel {
 
     /// Why there is no file.
     pub fn excuse(&self) -> Option<String> {
-        self.whole.is_none().then(|| if self.sources.is_empty() { GAP } else { FETCHING }.into())
+        let is_fetching = self.swap.as_ref().is_some_and(Swap::is_fetching);
+        self.whole.is_none().then(|| if is_fetching { FETCHING } else { GAP }.into())
     }
 }
 
 impl Reel {
-    fn take_part(&mut self, from: PublicKey, at: usize, of: usize, bytes: Vec<u8>) {
-        let Some(index) = self.sources.iter().position(|it| it.key == from) else { return };
-        let source = &mut self.sources[index];
-        if at >= of || of > MOST_PARTS || *source.count.get_or_insert(of) != of {
-            return;
-        }
-        if source.parts.insert(at, bytes).is_none() {
-            self.helped = now();
-        }
-        if source.parts.len() == of {
-            let theirs = Vec::from_iter(self.sources.remove(index).parts.into_values().flatten());
-            self.whole = playable(&[&self.head, &theirs])
-                .or_else(|| playable(&[&self.head, &self.own, &theirs]));
-            self.sources.retain(|_| self.whole.is_none());
-            self.helped = now();
-        }
+    /// The race with these inputs as one file, if the viewer would take it.
+    fn playable(&self, inputs: &[&[u8]]) -> Option<Vec<u8>> {
+        let head = [self.roster_json.as_bytes(), b"\n", self.result.as_ref()?.as_bytes()];
+        Some([&head, inputs].concat().concat()).filter(|file| rerun(file).is_some())
     }
 }
 
-impl Source {
-    fn wanted(&mut self) -> Vec<usize> {
-        let round = (self.next..self.count.unwrap_or(1)).chain(0..self.next);
-        let wanted = Vec::from_iter(round.filter(|it| !self.parts.contains_key(it)).take(BURST));
-        self.next = wanted.last().map_or(0, |it| it + 1);
-        wanted
-    }
-}
-
-/// The pieces as one file, if the viewer would take it.
-fn playable(pieces: &[&[u8]]) -> Option<Vec<u8>> {
-    let file = pieces.concat();
-    Rerun::open(&[&file], |rules| Rules::from_text(rules).map(Skidline::new)).ok().map(|_| file)
+pub fn rerun(file: &[u8]) -> Option<Rerun<Skidline>> {
+    Rerun::open(&[file], |rules| Rules::from_text(rules).map(Skidline::new)).ok()
 }

@@ -6,6 +6,7 @@
 pub mod check;
 mod merged;
 mod old;
+mod recording;
 mod unfinished;
 pub mod writer;
 
@@ -23,6 +24,7 @@ use crate::protocol::signing::encode;
 use crate::protocol::version::{Reader, UnreadableVersion};
 use crate::{Config, Game, Hash, PROTOCOL_VERSION, Setting};
 pub use check::{InvalidReplay, Replayed};
+pub use recording::Recording;
 pub use unfinished::{Rulings, Unfinished};
 
 /// What every peer must have the same. The start ruling carries its hash.

@@ -1,9 +1,7 @@
 //! A recorded race, checked once and then shown from any frame.
 
-use serde::Deserialize;
-use serde_json::Value;
 use skidline_sync::{
-    Frame, Game, InvalidReplay, MalformedReplay, RaceResult, Replay, Replayed, Roster,
+    Frame, Game, InvalidReplay, MalformedReplay, RaceResult, Recording, Replay, Replayed, Roster,
 };
 
 /// It keeps about this many states to seek from, however long the race.
@@ -49,17 +47,9 @@ impl<G: Game> Rerun<G> {
     ) -> Result<Self, BadRecording> {
         let (mut roster, mut result, mut replays) = (None, None, Vec::new());
         for file in files.iter().map(AsRef::as_ref) {
-            let (mut values, mut read) =
-                (serde_json::Deserializer::from_slice(file).into_iter(), 0);
-            while let Some(Ok::<Value, _>(value)) = values.next() {
-                match (Roster::deserialize(&value), RaceResult::deserialize(&value)) {
-                    (Ok(its), _) => roster = roster.or(Some(its)),
-                    (_, Ok(its)) => result = result.or(Some(its)),
-                    _ => break,
-                }
-                read = values.byte_offset();
-            }
-            replays.push(Replay::parse(&file[read..])?);
+            let parts = Recording::split(file);
+            (roster, result) = (roster.or(parts.roster), result.or(parts.result));
+            replays.push(Replay::parse(parts.inputs)?);
         }
         let (roster, result) =
             (roster.ok_or(BadRecording::NoRoster)?, result.ok_or(BadRecording::NoResult)?);

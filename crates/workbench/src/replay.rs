@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_folders};
 use skidline_net::{DataFolder, FileError, RosterFile, is_there, read_text};
 use skidline_sync::{
-    Change, Frame, InvalidReplay, Outcome, RaceResult, Replay, Replayed, Roster, Rulings,
+    Change, Frame, InvalidReplay, Outcome, RaceResult, Recording, Replay, Replayed, Roster, Rulings,
 };
 use skidline_terminal::{say, warn};
 
@@ -17,13 +17,13 @@ use crate::verify::{describe, note_version, read_result};
 
 #[derive(clap::Args)]
 pub struct ReplayArgs {
-    /// The folder of a race or of a peer's data, or replay files. All that they hold is merged.
+    /// The folder of a race or of a peer's data, replay files, or a page's race.skid. All that they hold is merged.
     #[arg(required = true, value_name = "DIR | FILE.replay")]
     paths: Vec<PathBuf>,
-    /// The roster of the race, which alone is trusted [default: roster.json beside the first replay, or a data folder's race.json]
+    /// The roster of the race, which alone is trusted [default: that in a race.skid, roster.json beside the first replay, or a data folder's race.json]
     #[arg(long)]
     roster: Option<PathBuf>,
-    /// The result to confirm [default: a valid one beside the first replay]
+    /// The result to confirm [default: that in a race.skid, or a valid one beside the first replay]
     #[arg(long)]
     result: Option<PathBuf>,
 }
@@ -42,21 +42,27 @@ pub fn replay<G: Playable>(
     let paths = args.paths.iter().map(|path| replay_paths(path));
     let paths = paths.collect::<Result<Vec<_>>>()?.concat();
     // First, because the roster is sought beside them.
-    let files = paths.iter().map(|path| read_replay(path)).collect::<Result<Vec<_>>>()?;
+    let mut within = Within::default();
+    let files = paths.iter().map(|path| read_replay(path, &mut within));
+    let files = files.collect::<Result<Vec<_>>>()?;
     let folder = paths[0].parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
     let (data, mut beside) = (DataFolder::new(folder), folder.join(ROSTER_FILE));
     let is_there = |path: &Path| is_there(path).map_err(FileError::about("file", path));
     if !is_there(&beside)? && RosterFile::read(&data.owner_path()).is_ok() {
         beside = data.owner_path();
     }
-    let roster = RosterFile::read(&args.roster.unwrap_or(beside))?.roster;
-    if args.result.is_none()
+    let roster = match (args.roster, within.roster) {
+        (None, Some(roster)) => roster,
+        (given, _) => RosterFile::read(&given.unwrap_or(beside))?.roster,
+    };
+    let result = args.result.map(|it| read_result(&it)).transpose()?.or(within.result);
+    if result.is_none()
         && is_there(&data.rulings_path())?
         && files_ending(folder, "result.json")?.is_empty()
     {
         return without_a_result::<G>(&data.rulings_path(), &roster, &files, &paths);
     }
-    let result = args.result.map_or_else(|| find_result(folder, &roster), |it| read_result(&it))?;
+    let result = result.map_or_else(|| find_result(folder, &roster), Ok)?;
 
     let race = match Replayed::check(&roster, &result, &files, G::from_rules) {
         Ok(race) => race,
@@ -164,7 +170,21 @@ fn files_ending(folder: &Path, suffix: &str) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-fn read_replay(path: &Path) -> Result<Replay> {
+/// The first roster and result that stand before the inputs of a file, as in one that the page has saved.
+#[derive(Default)]
+struct Within {
+    roster: Option<Roster>,
+    result: Option<RaceResult>,
+}
+
+fn read_replay(path: &Path, within: &mut Within) -> Result<Replay> {
     let bytes = fs::read(path).map_err(FileError::about("replay", path))?;
-    Ok(Replay::parse(&bytes).map_err(FileError::about("replay", path))?)
+    // A folder's files may come from anyone, and must not bring a roster of their own.
+    let Recording { roster, result, inputs } = match path.to_string_lossy().ends_with(".replay") {
+        true => Recording { roster: None, result: None, inputs: &bytes },
+        false => Recording::split(&bytes),
+    };
+    *within =
+        Within { roster: within.roster.take().or(roster), result: within.result.take().or(result) };
+    Ok(Replay::parse(inputs).map_err(FileError::about("replay", path))?)
 }
