@@ -84,6 +84,55 @@ export async function lastScreen() {
   await tab.reaches("name");
 }
 
+/** A tab whose seat has finished in another loses no kept result, and shows it. The copy of a tab on its result is another player. */
+export async function oldTabs() {
+  const hosting = native("host", ["host", "--no-relay", "--players=2", "--seconds=15", "--races=2", "--server", await serve()]);
+  const [link, browser] = [`${await hosting.says(LINK)}&bot`, await chromium()];
+  const old = await Tab.open("Old", browser, SMALL);
+  await old.enter(link);
+  await old.shows(60);
+  let kept;
+  const shelf = (tab) => tab.page.$eval("#races", (it) => it.querySelector(".result") && it.querySelector(".hint").textContent);
+  await old.away(async () => {
+    const tab = await Tab.open("New", browser, SMALL);
+    await tab.page.goto(link);
+    await isDone(tab);
+    kept = await until("the result is kept", () => shelf(tab));
+    const storage = await tab.page.evaluate(() => Object.entries(sessionStorage));
+    const copy = await Tab.open("Copy", browser, SMALL);
+    await copy.page.goto(new URL("locker.js", link).href);
+    await copy.page.evaluate((all) => all.forEach((entry) => sessionStorage.setItem(...entry)), storage);
+    // However busy the machine is, the first tab has time to answer.
+    await copy.page.evaluateOnNewDocument(() => {
+      const wait = setTimeout;
+      window.setTimeout = (then, ms) => wait(then, 10 * ms);
+    });
+    await copy.page.goto(link);
+    await copy.reaches("name");
+    await Promise.all([tab, copy].map((it) => it.page.close()));
+    hosting.child.kill("SIGKILL");
+  });
+  await old.reaches("over");
+  assert.match(await old.text("#text"), /^Result verified/);
+  assert.equal(await shelf(old), kept);
+}
+
+/** A guest's tab is in the second lobby again when its host is back from a long pause. */
+export async function secondLobby() {
+  const hosting = native("host", ["host", "--no-relay", "--players=3", "--seconds=3", "--races=2"]);
+  const [link, tab] = [await hosting.says(LINK), await Tab.open("Tab", await chromium(), SMALL)];
+  await tab.enter(`${link}&bot`);
+  native("Rival", ["join", link]);
+  await isDone(tab);
+  await tab.page.click("#again");
+  const says = (words) => until(`it says ${words}`, async () => words.test(await tab.text("#text")));
+  await says(/The host starts/);
+  hosting.child.kill("SIGSTOP");
+  await says(/host can't be reached/);
+  hosting.child.kill("SIGCONT");
+  await says(/The host starts/);
+}
+
 /** A native seat fills the gap of a tab that was away. */
 export async function nativeFillsGap() {
   const hosting = native("host", ["host", "--no-relay", "--players=2", "--seconds=15", "--races=2"]);

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nextEvening, seenAgain } from "./afterwards.mjs";
+import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nextEvening, oldTabs, secondLobby, seenAgain } from "./afterwards.mjs";
 import { setClocks, sleepers } from "./clocks.mjs";
 import { figures } from "./figures.mjs";
 import { gapStays, tabsAlone, thumb } from "./keeping.mjs";
@@ -587,6 +587,8 @@ const tests = {
   native_fills_gap: nativeFillsGap,
   seen_again: seenAgain,
   next_evening: nextEvening,
+  old_tabs: oldTabs,
+  second_lobby: secondLobby,
 
   figures: () => figures(["ticket", "link", "link", "chromium", "chromium", "unpainted", "firefox"]),
   /** The same network with no browser: by WebRTC alone, and by iroh alone. */
@@ -602,5 +604,6 @@ process.on("uncaughtException", (error) => {
 
 network();
 await tests[process.argv[2]]();
+assert.equal(sh(`grep -s -A1 panicked ${out}/*.log || true`), "", "a program panicked");
 console.log("passed");
 process.exit();

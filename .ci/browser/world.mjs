@@ -83,6 +83,7 @@ export function program(name, command, on) {
   const log = fs.openSync(path, "a");
   const [first, ...rest] = [...(on ? ["ip", "netns", "exec", on] : []), ...command.map(String)];
   const child = spawn(first, rest, { stdio: ["pipe", log, log] });
+  child.on("exit", (_, signal) => assert.notEqual(signal, "SIGABRT", `${name} aborted`));
   const says = async (pattern) => (await until(`${name} said ${pattern}`, () => fs.readFileSync(path, "utf8").match(pattern)))[0];
   return { name, child, says, exited: new Promise((resolve) => child.on("exit", resolve)) };
 }

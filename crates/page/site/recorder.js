@@ -1,7 +1,7 @@
 // Puts a seat's races on the shelf as they go, and looks after the button that saves the replay.
 
 import { $, download } from "./screen.js";
-import { inputsOf, keepInputs, keepRace, keepReplay, replayOf } from "./shelf.js";
+import { inputsOf, keepInputs, keepRace, keepReplay, replayOf, resultOf } from "./shelf.js";
 
 /** How long it waits for the database, before it makes do with what this page has seen. */
 const PATIENCE_MS = 4000;
@@ -49,14 +49,16 @@ export class Recorder {
     [race.shown, race.hasResult] = [shown, Boolean(result)];
   }
 
-  /** Asks the rivals for the result, for as long as the seat lacks it. */
+  /** Asks the shelf and the rivals for the result, for as long as the seat lacks it. */
   #search(race, isLacking, locker) {
     if (isLacking && !race.search) {
       const reel = new this.wasm.Reel(JSON.stringify(locker), new Uint8Array());
       const turns = setInterval(() => reel.poll() || clearInterval(turns), TURN_MS);
       race.search = reel;
+      // Another tab may have finished the race in this seat.
+      resultOf(race.id).then((kept) => (race.kept = kept));
     }
-    const result = race.search?.result();
+    const result = race.kept ?? race.search?.result();
     if (isLacking && !result) return;
     race.search?.stop();
     race.search = null;

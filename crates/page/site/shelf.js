@@ -22,6 +22,7 @@ let count = 0;
 export const keepInputs = (id, bytes) => ask((it) => it.put(bytes, ["inputs", id, page, count++]));
 export const inputsOf = async (id) => (await ask((it) => it.getAll(under("inputs", id)))) ?? [];
 export const keepReplay = (id, file) => ask((it) => it.put(file, ["replay", id])).then(showShelf);
+export const resultOf = async (id) => (await ask((it) => it.get(["race", id])))?.result;
 export const replayOf = (id) => ask((it) => it.get(["replay", id]));
 
 /** `race` has its `id`, what the result's screen shows, and the files. */

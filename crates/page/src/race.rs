@@ -281,7 +281,7 @@ impl Racer {
         let since = self.unanswered.take().map_or(now(), |(_, since)| since);
         *notice = match visit.as_deref_mut().map_or(Ok(own), Visit::poll) {
             Ok(notice) => notice,
-            Err(gone) if self.locker.card.is_none() && now() - since < WAIT_FOR_HOST => {
+            Err(gone) if now() - since < WAIT_FOR_HOST => {
                 self.unanswered = Some((gone, since));
                 None
             }
@@ -290,7 +290,16 @@ impl Racer {
         match (notice.clone(), *life) {
             (Some(Notice::Refused(refusal)), _) => self.turn_back(refusal),
             (Some(Notice::Start(card)), life) => self.race(card, life),
-            _ => Ok(()),
+            _ => match (self.unanswered, &self.scene.stage) {
+                (Some((gone, _)), Stage::Lobby(_)) => {
+                    self.show_last_race(format!(" yet, since {gone}"))
+                }
+                (None, Stage::Over(_)) => {
+                    self.show_lobby();
+                    Ok(())
+                }
+                _ => Ok(()),
+            },
         }
     }
 
@@ -379,7 +388,10 @@ impl Racer {
 
     /// Goes back to the lobby, once this race needs the tab no more.
     pub fn again(&mut self) -> Result<(), JsError> {
-        if matches!(self.phase, Phase::Over) { self.gather(random()) } else { Ok(()) }
+        match (&self.phase, &self.scene.stage) {
+            (Phase::Over, _) | (Phase::Lobby { .. }, Stage::Over(_)) => self.gather(random()),
+            _ => Ok(()),
+        }
     }
 
     /// Ends the race with a verified `result` from a rival, while the status is `lacks_result`.
@@ -436,7 +448,7 @@ impl Racer {
         let mut status =
             Status { link, is_host, frame: self.scene.race.frame().0, ..Status::default() };
         match (&self.phase, &self.scene.stage) {
-            (Phase::Lobby { notice, .. }, _) => {
+            (Phase::Lobby { notice, .. }, Stage::Lobby(_)) => {
                 let is_introduced = self.endpoint.as_ref().is_some_and(Endpoint::is_introduced);
                 if let Some(Notice::Gathering(people)) = notice {
                     status.names = people.iter().map(|it| it.label()).collect();
@@ -549,9 +561,14 @@ impl Racer {
             }
             None => visit = Some(self.visit(life)?),
         }
-        (self.phase, self.locker.wants_more) = (Phase::Lobby { life, visit, notice: None }, true);
-        (self.scene.stage, self.scene.prompt) = (Stage::Lobby(Vec::new()), String::new());
+        (self.phase, self.unanswered) = (Phase::Lobby { life, visit, notice: None }, None);
+        self.show_lobby();
         Ok(())
+    }
+
+    fn show_lobby(&mut self) {
+        self.locker.wants_more = true;
+        (self.scene.stage, self.scene.prompt) = (Stage::Lobby(Vec::new()), String::new());
     }
 
     fn race(&mut self, card: Card, life: Life) -> Result<(), JsError> {
@@ -582,14 +599,22 @@ impl Racer {
         Booth::open(self.key.clone(), &card.roster().ok()?, &venue, hold_back, card.names().0).ok()
     }
 
-    /// There is no next race. The result of the last may not have been saved yet, so that is shown again.
+    /// There is no next race.
     fn turn_back(&mut self, why: impl std::error::Error) -> Result<(), JsError> {
-        let Some(card) = self.locker.card.clone() else { return Err(why.into()) };
-        (self.phase, self.endpoint, self.locker.wants_more) = (Phase::Over, None, false);
-        self.locker.was_turned_back = true;
+        if self.locker.card.is_none() {
+            return Err(why.into());
+        }
+        (self.phase, self.endpoint) = (Phase::Over, None);
+        self.show_last_race(format!(", since {why}"))
+    }
+
+    /// Its result may not have been saved yet.
+    fn show_last_race(&mut self, why: String) -> Result<(), JsError> {
+        let Some(card) = self.locker.card.clone() else { return Ok(()) };
+        (self.locker.wants_more, self.locker.was_turned_back) = (false, true);
         self.recall(&card)?;
         if let Stage::Over(verdict) = &mut self.scene.stage {
-            verdict.summary += &format!(". There is no next race, since {why}");
+            verdict.summary += &format!(". There is no next race{why}");
         }
         Ok(())
     }
