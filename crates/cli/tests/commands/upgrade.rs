@@ -105,6 +105,22 @@ fn two_results_of_version_3_are_compared() {
 }
 
 #[test]
+fn a_result_by_the_first_rule_of_version_4_is_confirmed_from_its_folder_or_as_one_file() {
+    let bench = saved_by("protocol-4");
+    for race in ["early-quitter", "early-quitter-removed"] {
+        let files = ["roster.json", "data/result.json", "data/inputs.replay"];
+        let whole = files.map(|file| bench.read(&format!("{race}/{file}"))).concat();
+        fs::write(bench.path("race.skid"), whole).unwrap();
+        for command in
+            [&format!("replay {race}/data --roster {race}/roster.json"), "replay race.skid"]
+        {
+            let output = bench.start(command).finish();
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        }
+    }
+}
+
+#[test]
 fn a_changed_input_in_an_old_replay_is_found() {
     for bench in ["protocol-3", "saved-by-96d1da74"].map(saved_by) {
         let file = "restart/data/inputs.replay";

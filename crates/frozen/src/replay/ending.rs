@@ -13,19 +13,33 @@ pub fn confirm_finish(
     statement: &Statement,
     (log, roll): (&Log, &Roll),
 ) -> Result<(), Invalid> {
+    let by = |left| confirm_finish_by(race, frame, statement, (log, roll), &left);
+    // The first builds of version 4 knew only when a player said that it had left, and no file names its build.
+    by(PerSeat::from_fn(|seat| left_from(seat, log, roll)))
+        .or_else(|other| by(PerSeat::from_fn(|seat| roll.left(seat))).or(Err(other)))
+}
+
+/// `left` has the first frame without each seat's player.
+fn confirm_finish_by(
+    race: &impl Race,
+    frame: Frame,
+    statement: &Statement,
+    (log, roll): (&Log, &Roll),
+    left: &PerSeat<Option<Frame>>,
+) -> Result<(), Invalid> {
     let Outcome::Finished { frame: last, hash, ranking } = &statement.outcome else {
         return Ok(());
     };
     let other = |what| Invalid::OtherEnd { frame, what };
     let by_game = race.ranking().filter(|_| frame == *last).ok_or(other("last frame"))?;
     let crossed = PerSeat::from_fn(|it| ranking.contains(&it).then(|| race.finished_at(it))?);
-    let (by_game, details) = final_ranking((&by_game, race.details()), (log, roll), &crossed);
+    let (by_game, details) = final_ranking((&by_game, race.details()), (log, roll), &crossed, left);
     let was_gone =
         |&(gone, seat): &(Frame, Seat)| !roll.played.contains(seat) && roll.counted(seat) < gone;
     let kept = log.members() - roll.members() - roll.played;
     // One that crossed the line before it went keeps that place, and has no window at the finish.
     let has_its_place = |&(gone, seat): &(Frame, Seat)| {
-        let gone = left_from(seat, log, roll).map_or(gone, |left| left.min(gone));
+        let gone = left[seat].map_or(gone, |left| left.min(gone));
         let no_later = |at| Seats::ALL.filter(|it| crossed[it].is_some_and(|its| its <= at));
         let no_later = crossed[seat].filter(|&at| at < gone).map(no_later);
         log.finishers[seat] == no_later && (no_later.is_none() || !roll.members().contains(seat))
@@ -93,12 +107,11 @@ fn final_ranking(
     (by_game, details): (&[Seat], Details),
     (log, roll): (&Log, &Roll),
     crossed: &PerSeat<Option<Frame>>,
+    left: &PerSeat<Option<Frame>>,
 ) -> (Vec<Seat>, Details) {
     let unfinished = |seat, gone| crossed[seat].is_none_or(|at| Some(at) >= gone);
-    let gave_up = |seat| {
-        roll.left(seat).is_some_and(|it| it <= roll.frame())
-            && unfinished(seat, left_from(seat, log, roll))
-    };
+    let gave_up =
+        |seat| roll.left(seat).is_some_and(|it| it <= roll.frame()) && unfinished(seat, left[seat]);
     let is_last = |&(gone, seat)| (gave_up(seat) || unfinished(seat, Some(gone))).then_some(seat);
     let last = match log.version() {
         Version::V3 => log.removals.iter().rev().filter_map(is_last).collect(),
