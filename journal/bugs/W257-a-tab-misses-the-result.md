@@ -11,6 +11,7 @@ Only a rival's node passes on a result, and that ends seconds after the race. Th
 ## Fix
 The file that seats fetch from one another after a race ([D100](D100-the-page-loses-results.md)) now begins with the result. A tab that is held up, or has ended with no result, asks for it, and takes one that verifies against its own roster.
 It asks by letter, and nobody dials until one end has a file. Dialling at once would have taken relay allocations from a race that was only held up.
+At first a tab that got the result stayed on it, though its host had opened the next race. `late_tab` caught that, and it now goes on as before.
 If nobody answers, the page says that the race may have ended without this player. That is so once the rivals have closed their games or begun the next race.
 The tabs of a native host's race answer only for a minute, since they would keep its server from ending.
 

@@ -400,8 +400,8 @@ impl Racer {
             return Ok(());
         };
         (self.locker.is_over, self.locker.result) = (true, Some(result));
-        (self.phase, self.doubt) = (Phase::Over, None);
-        self.endpoint.take_if(|_| self.room.is_none());
+        self.phase = Phase::Over;
+        self.endpoint.take_if(|_| self.room.is_none() && self.doubt.is_none());
         self.recall(&card)
     }
 
@@ -530,11 +530,14 @@ impl Racer {
 
     /// Goes from a rejoined race to the host's next one, if that is the [`Lookout`]'s advice.
     fn look_out(&mut self) -> Result<(), JsError> {
-        let (Some(mut doubt), Phase::Racing(player, _)) = (self.doubt.take(), &self.phase) else {
-            return Ok(());
+        let Some(mut doubt) = self.doubt.take() else { return Ok(()) };
+        let race = match &self.phase {
+            Phase::Racing(player, _) if player.has_left() => return Ok(()),
+            Phase::Racing(player, _) => player.view().status,
+            // It has the result from a rival, and never got back into the race.
+            _ => skidline_sync::Status::Lobby,
         };
-        match doubt.lookout.advise(now(), player.view().status, doubt.notice.as_ref()) {
-            _ if player.has_left() => return Ok(()),
+        match doubt.lookout.advise(now(), race, doubt.notice.as_ref()) {
             Advice::Wait => {}
             Advice::Ask => {
                 let mut visit = doubt.visit.take().map_or_else(|| self.visit(doubt.life), Ok)?;
@@ -542,7 +545,10 @@ impl Racer {
                 (doubt.visit, doubt.notice) =
                     (polled.is_ok().then_some(visit), polled.ok().flatten());
             }
-            Advice::Stay => return Ok(()),
+            Advice::Stay => {
+                self.endpoint.take_if(|_| matches!(self.phase, Phase::Over));
+                return Ok(());
+            }
             Advice::MoveOn => return self.gather(doubt.life),
         }
         self.doubt = Some(doubt);
