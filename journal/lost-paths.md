@@ -2,8 +2,8 @@
 
 ## The problem
 
-`noq` runs a connection under a lock. If it panics there, a destructor takes the poisoned lock and panics too, and that aborts the process. No `catch_unwind` can stop it, so the guard that [WebRTC has](bugs/D4-rival-panics-webrtc.md) is not to be had.
-Four such panics were reached: [one by a hello](bugs/D201-one-hello-aborts-a-player.md), [two by lost paths](bugs/D202-a-new-address-crashes-rivals.md), and [one by a late confirmation](bugs/D400-a-late-confirmation-aborts-a-player.md). Version 1.7 has the same code as 1.6 for all.
+`noq` runs a connection under a lock. If it panics there, a destructor takes the poisoned lock and panics too, and that aborts the process. No `catch_unwind` round a call can stop it, so the guard that [WebRTC has](bugs/D4-rival-panics-webrtc.md) would not do.
+Four such panics were reached in races: [one by a hello](bugs/D201-one-hello-aborts-a-player.md), [two by lost paths](bugs/D202-a-new-address-crashes-rivals.md), and [one by a late confirmation](bugs/D400-a-late-confirmation-aborts-a-player.md). Version 1.7 has the same code as 1.6 for all.
 
 ## Options
 
@@ -14,3 +14,30 @@ Four such panics were reached: [one by a hello](bugs/D201-one-hello-aborts-a-pla
 | Keep [fewer acknowledgements](nat.md#fewer-acknowledgements), turn batches off, and close a connection with no path | built first: 0 aborts in 400 runs at 30% loss. It left the hello and the flood, which nobody had seen yet |
 | A patched copy of `noq` | each cause is a line there, but cargo's `[patch]` does not reach a game that depends on us |
 | A path selector that waits for the confirmation | iroh offers one only as an unstable feature, and the other end can close the path too |
+
+## What the usual acknowledgements cost
+
+The first player's kbit/s up, from `HIDING=0 DELAY_MS=… LOSS=… .ci/nat cost`, one run each. [Three earlier pairs](nat.md#fewer-acknowledgements) on the far line differed by 86 to 119.
+
+| round trip; loss | with fewer | as usual |
+|---|--:|--:|
+| 20 ms; none | 570 | 565 |
+| 120 ms; 1% | 536 | 600 |
+
+## Looking for more
+
+`crates/iroh/tests/odd_peer` speaks QUIC by hand, as either end. Its search draws parameters and frames of every kind, at every stage of a handshake and from two ports. 4,000 such connections on loopback, and 2,500 through a relay by a bridge that was not kept, made nothing panic.
+Reading did better. Acknowledgements are written with no look at the room left, and [that was a fifth abort](bugs/D402-gaps-on-many-paths-abort-a-player.md), which the search could not reach since it skips no packet numbers. It draws no change of keys and no early data either.
+
+## When it panics all the same
+
+No setting and no guard avoids the fifth, and there will be a sixth. What aborts is the poison, and not the panic.
+
+| | |
+|---|---|
+| **Run the node's thread inside a destructor, while it unwinds** | A lock that is taken then is never poisoned, as the standard library documents. tokio catches the panic, and that connection just falls silent |
+| A panic hook that never returns | It belongs to the game, and the lock would be held for ever |
+| iroh in a process of its own | A hop for every datagram, and each panic would still cost every link |
+
+It is an odd use of unwinding, and can go once `noq` recovers its own locks. The test would show a Rust in which it no longer works. It has been run only on Linux.
+A panic in the task that reads the sockets for all connections would leave the process alive and cut off. None is known.

@@ -201,7 +201,7 @@ impl Node {
         address
     }
 
-    /// Where to run a lobby's tasks.
+    /// Where to run a lobby's tasks. They share one thread with the race's links, and must not block.
     pub fn runtime(&self) -> &Handle {
         self.runtime.handle()
     }

@@ -90,7 +90,7 @@ fn converse(player: &Player, seed: u64) {
 /// `SEEDS=0..5000`. What a seed does depends on timing too, so this is for finding cases, which then get a test each.
 #[test]
 #[ignore = "a search, run by hand"]
-fn no_drawn_connection_ends_the_process() {
+fn no_drawn_connection_makes_a_node_panic() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..500".into());
     let [first, end] =
         <[_; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse().unwrap());
@@ -98,6 +98,7 @@ fn no_drawn_connection_ends_the_process() {
     for seed in first..end {
         eprintln!("seed {seed}");
         converse(&player, seed);
+        assert!(!player.has_panicked());
     }
-    player.assert_alive();
+    player.assert_unharmed();
 }

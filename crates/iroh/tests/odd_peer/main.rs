@@ -1,11 +1,13 @@
-//! The other end of a connection is no iroh, and says what iroh never would. A panic in QUIC's library aborts the process.
+//! The other end of a connection is no iroh, and says what iroh never would.
 
 mod drawn;
 mod peer;
 mod tls;
 mod wire;
 
+use std::cell::Cell;
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::Once;
 use std::time::Duration;
 
 use peer::{DATA, Parameters, Peer};
@@ -46,21 +48,24 @@ fn usual_but(changes: &[(u64, u64)]) -> Parameters {
     all.map(|(name, value)| (name, numbers(&[value]))).chain([(MOST_ADDRESSES, vec![32])]).collect()
 }
 
+thread_local! {
+    /// tokio hides a panic that ends only one of a node's tasks.
+    static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
+}
+
 /// A node that talks on every connection, as a racer and a lobby would.
 struct Player(Node);
 
 impl Player {
     fn new() -> Player {
-        // tokio would hide a panic that ends only one of the node's tasks.
-        let usual = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            usual(panic);
-            if tokio::task::try_id().is_some() {
-                let said = format!("a task of the node's {panic}\n");
-                let _ = std::io::Write::write_all(&mut std::io::stderr(), said.as_bytes());
-                std::process::exit(101);
-            }
-        }));
+        static HOOK: Once = Once::new();
+        HOOK.call_once(|| {
+            let usual = std::panic::take_hook();
+            std::panic::set_hook(Box::new(move |panic| {
+                HAS_PANICKED.set(true);
+                usual(panic);
+            }));
+        });
         let mut node = Node::bind(&fresh_key(), &Relay::None).unwrap();
         let mut guests = node.guests().unwrap();
         node.runtime().spawn(async move {
@@ -90,6 +95,15 @@ impl Player {
         let visit = self.0.visit(address.with_ip_addr(socket.local_addr().unwrap()));
         self.0.runtime().spawn(async { visit.await.map(|it| tokio::spawn(talk(it))) });
         Peer::server(socket, key, parameters)
+    }
+
+    fn assert_unharmed(&self) {
+        self.assert_alive();
+        assert!(!self.has_panicked());
+    }
+
+    fn has_panicked(&self) -> bool {
+        self.0.runtime().block_on(self.0.runtime().spawn(async { HAS_PANICKED.get() })).unwrap()
     }
 
     fn assert_alive(&self) {
@@ -133,7 +147,7 @@ fn assert_talks_to(player: &Player, parameters: &[(u64, u64)]) {
 fn a_hello_with_a_long_delay_for_acknowledgements_is_answered() {
     let player = Player::new();
     assert_talks_to(&player, &[(MAX_ACK_DELAY, 2000), (MIN_ACK_DELAY, 1_000_000)]);
-    player.assert_alive();
+    player.assert_unharmed();
 }
 
 #[test]
@@ -143,7 +157,7 @@ fn every_parameter_may_be_at_its_least_or_its_greatest() {
         assert_talks_to(&player, &[(name, least)]);
         assert_talks_to(&player, &[(name, greatest)]);
     }
-    player.assert_alive();
+    player.assert_unharmed();
 }
 
 #[test]
@@ -156,7 +170,7 @@ fn the_other_end_may_close_the_last_path() {
         peer.send(DATA, 0, &numbers(&[PATH_ABANDON, 0, 0]));
         peer.listen(Duration::from_secs(2), |_| false);
     }
-    player.assert_alive();
+    player.assert_unharmed();
 }
 
 /// The frame that asks for them is written with no look at the room left, and without end if two paths differ in length.
@@ -191,5 +205,29 @@ fn a_handshake_may_be_confirmed_after_its_path_is_gone() {
         peer.listen(Duration::from_millis(100), Peer::is_closed);
     }
     peer.send(DATA, 1, &numbers(&[HANDSHAKE_DONE]));
-    player.assert_alive();
+    player.assert_unharmed();
+}
+
+/// A sender may skip numbers. noq then lists every gap of every path in one packet, and panics when that is full.
+#[test]
+fn a_panic_in_one_connection_costs_no_other() {
+    let player = Player::new();
+    let friend = Node::bind(&fresh_key(), &Relay::None).unwrap();
+    let address = EndpointAddr::new(player.0.address().id).with_ip_addr(player.address());
+    let bystander = friend.runtime().block_on(friend.visit(address)).unwrap();
+    for _time in 0..2 {
+        let mut peer = player.caller(usual_but(&[]));
+        assert!(connect(&mut peer, LONG) && peer.listen(LONG, |it| it.ids.len() > 7));
+        (1..6).for_each(|path| peer.give_id(path));
+        for _gap in 0..70 {
+            peer.next_packet += 20_000;
+            (0..6).for_each(|path| peer.send(DATA, path, &numbers(&[IMMEDIATE_ACK])));
+            peer.listen(Duration::from_millis(2), Peer::is_closed);
+        }
+        player.assert_alive();
+    }
+    let heard = bystander.stats().frame_rx.datagram;
+    while bystander.stats().frame_rx.datagram == heard {
+        friend.runtime().block_on(bystander.read_datagram()).unwrap();
+    }
 }

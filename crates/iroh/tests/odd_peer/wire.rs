@@ -8,6 +8,7 @@ pub const CRYPTO: u64 = 0x06;
 pub const PATH_CHALLENGE: u64 = 0x1a;
 pub const PATH_RESPONSE: u64 = 0x1b;
 pub const HANDSHAKE_DONE: u64 = 0x1e;
+pub const IMMEDIATE_ACK: u64 = 0x1f;
 pub const DATAGRAM: u64 = 0x31;
 pub const PATH_ACK: u64 = 0x3e;
 pub const PATH_ABANDON: u64 = 0x3e75;
@@ -19,7 +20,7 @@ pub const SHAPES: &[(u64, &str)] = &[
     (0x00, ""), (PING, ""), (ACK, "nnr"), (0x03, "nnrnnn"), (0x04, "nnn"), (0x05, "nn"), (CRYPTO, "ns"), (0x07, "s"),
     (0x0a, "ns"), (0x0b, "ns"), (0x0e, "nns"), (0x0f, "nns"), (0x10, "n"), (0x11, "nn"), (0x12, "n"), (0x13, "n"),
     (0x14, "n"), (0x15, "nn"), (0x16, "n"), (0x17, "n"), (0x18, "nni"), (0x19, "n"), (PATH_CHALLENGE, "e"),
-    (PATH_RESPONSE, "e"), (0x1c, "nns"), (0x1d, "ns"), (HANDSHAKE_DONE, ""), (0x1f, ""), (DATAGRAM, "s"), (PATH_ACK, "pnnr"),
+    (PATH_RESPONSE, "e"), (0x1c, "nns"), (0x1d, "ns"), (HANDSHAKE_DONE, ""), (IMMEDIATE_ACK, ""), (DATAGRAM, "s"), (PATH_ACK, "pnnr"),
     (0x3f, "pnnrnnn"), (0xaf, "nnnn"), (PATH_ABANDON, "pn"), (0x3e76, "pn"), (0x3e77, "pn"),
     (PATH_NEW_CONNECTION_ID, "pnni"), (0x3e79, "pn"), (0x3e7a, "n"), (0x3e7b, "p"), (0x3e7c, "pn"), (0x3d7f90, "n4"),
     (0x3d7f91, "n6"), (0x3d7f92, "n4"), (0x3d7f93, "n6"), (0x3d7f94, "n"), (0x9f81a6, "n4"), (0x9f81a7, "n6"),
