@@ -12,7 +12,7 @@ They are found by sampling, on several threads.
 A panic now counts only below the first break, so one commit always gives one verdict. The ten rare mutants have no scripted runs yet.
 
 ## Tests
-Two tests in `crates/model/src/check/sample.rs`. The rest has none.
+Two tests in `crates/model/src/check/sample/tests.rs`. The rest has none.
 
 ## Cost
 None.

@@ -12,7 +12,7 @@ The release went to the other window, and the next press was taken for a repeat.
 Losing the focus lets the button go, as it does in the page.
 
 ## Tests
-`the_button_is_let_go_with_the_focus_and_its_next_press_counts` in `crates/window/src/window.rs`. It opens no real window.
+`the_button_is_let_go_with_the_focus_and_its_next_press_counts` in `crates/window/src/window/tests.rs`. It opens no real window.
 
 ## Cost
 None.

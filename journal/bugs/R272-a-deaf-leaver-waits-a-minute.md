@@ -3,10 +3,10 @@
 **State:** open. **Found by:** a tester.
 
 ## How it showed
-Its way in failed just as it was removed, and the rest finished meanwhile. It stayed for a minute. This was seen only in the simulator.
+Its way in failed just as it was removed, and the rest finished meanwhile. It stayed for a minute. Real processes showed it in 3 of 3.
 
 ## Cause
-Nobody is left to tell it, and it can't know that it is spare.
+`policy/ending.rs::is_needed` has the rest linger only for members, and not for a seat that has yet to hear of its removal.
 
 ## What was done
 No fix was tried.

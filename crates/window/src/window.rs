@@ -34,6 +34,7 @@ pub struct Window {
 struct Keyboard {
     has_focus: AtomicBool,
     space_down: AtomicBool,
+    enter_down: AtomicBool,
     /// These two went down since someone last looked.
     space_hit: AtomicBool,
     enter_hit: AtomicBool,
@@ -45,6 +46,7 @@ impl Keyboard {
     fn handle_focus(&self, has_focus: bool) {
         if self.has_focus.swap(has_focus, Relaxed) && !has_focus {
             self.space_down.store(false, Relaxed);
+            self.enter_down.store(false, Relaxed);
         }
     }
 }
@@ -59,6 +61,7 @@ impl InputCallback for Listener {
         let hit = match key {
             // A held key repeats, and that is no new press.
             minifb::Key::Space if keys.space_down.swap(down, Relaxed) => return,
+            minifb::Key::Enter if keys.enter_down.swap(down, Relaxed) => return,
             minifb::Key::Space => &keys.space_hit,
             minifb::Key::Enter => &keys.enter_hit,
             minifb::Key::Escape => &keys.quit,

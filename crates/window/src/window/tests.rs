@@ -16,3 +16,13 @@ fn the_button_is_let_go_with_the_focus_and_its_next_press_counts() {
     keys.handle_focus(true);
     assert!(press());
 }
+
+#[test]
+fn a_held_enter_is_one_press() {
+    let keys = Arc::new(Keyboard::default());
+    let hits = [true, true, false, true].map(|down| {
+        Listener(keys.clone()).set_key_state(minifb::Key::Enter, down);
+        keys.enter_hit.swap(false, Relaxed)
+    });
+    assert_eq!(hits, [true, false, false, true]);
+}
