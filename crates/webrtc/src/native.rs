@@ -4,6 +4,7 @@ mod clock;
 mod connection;
 mod guard;
 mod mesh;
+mod path;
 mod sockets;
 
 use std::io;
@@ -16,14 +17,15 @@ use futures_util::{SinkExt, StreamExt};
 use skidline_sync::SecretKey;
 use tokio::net::{UdpSocket, lookup_host};
 use tokio::sync::{Notify, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_tungstenite::connect_async_with_config;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
-use crate::Meeting;
 use crate::letter::LONGEST_MESSAGE;
-use crate::switchboard::Switchboard;
+use crate::switchboard::{DIAL_TIMEOUT, Switchboard};
+use crate::{IceServer, Meeting};
 use connection::Str0m;
 pub use mesh::Mesh;
 pub use skidline_net::now;
@@ -35,7 +37,7 @@ const NAP: Duration = Duration::from_millis(25);
 const MOST_FAILED_READS: usize = 64;
 const REST: Duration = Duration::from_millis(3);
 const REDIAL: Duration = Duration::from_millis(500);
-const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+const LOOK_UP_AGAIN: Duration = Duration::from_secs(2);
 /// The introducer pings three times in this.
 const INTRODUCERS_SILENCE: Duration = Duration::from_secs(45);
 
@@ -187,13 +189,11 @@ async fn keep_time(shared: Arc<Shared>) {
     }
 }
 
-/// A link may have fallen silent because this machine has a new address, and the introducer with it.
+/// This machine may get a new address, and the introducer with it.
 async fn look_for_addresses(shared: Arc<Shared>) {
     loop {
         sleep(REDIAL).await;
-        if lock(&shared.board).lacks_a_link(now()) {
-            bind_new(&shared);
-        }
+        bind_new(&shared);
     }
 }
 
@@ -222,9 +222,10 @@ async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::er
     let config = WebSocketConfig::default().max_message_size(longest).max_frame_size(longest);
     let dial = connect_async_with_config(url, Some(config), true);
     let (mut socket, _) = timeout(DIAL_TIMEOUT, dial).await??;
+    lock(&shared.board).context.introduced_at = Some(socket.get_ref().get_ref().local_addr()?.ip());
     // The last connection may have been lost because this machine has moved to another network.
     bind_new(shared);
-    let (mut heard, mut is_first) = (Instant::now(), true);
+    let (mut heard, mut is_first, mut lookups) = (Instant::now(), true, JoinSet::new());
     let mut looks = interval(REDIAL / 2);
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -237,7 +238,9 @@ async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::er
                     board.tick(now());
                 });
                 if std::mem::take(&mut is_first) {
-                    tokio::spawn(find_servers(shared.clone()));
+                    for server in lock(&shared.board).servers().unwrap_or_default() {
+                        lookups.spawn(find_server(shared.clone(), server.clone()));
+                    }
                 }
             }
             () = shared.posted.notified() => {
@@ -254,15 +257,19 @@ async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::er
     }
 }
 
-async fn find_servers(shared: Arc<Shared>) {
-    let servers = lock(&shared.board).servers().unwrap_or_default().to_vec();
-    for server in servers {
-        let Some(host) = sockets::host_of(&server) else { continue };
-        let found = lookup_host(host).await.ok().and_then(|mut all| all.find(|it| it.is_ipv4()));
+/// Looks its name up until that succeeds.
+async fn find_server(shared: Arc<Shared>, server: IceServer) {
+    let Some(host) = sockets::host_of(&server) else { return };
+    loop {
+        let found = lookup_host(&host).await.ok().and_then(|mut all| all.find(|it| it.is_ipv4()));
         shared.act(|board| {
             board.ice.note(&server, found.is_none().then_some("no IPv4 address was found for it"));
             found.inspect(|&address| board.context.add_server(address, &server));
         });
+        if found.is_some() {
+            return;
+        }
+        sleep(LOOK_UP_AGAIN).await;
     }
 }
 

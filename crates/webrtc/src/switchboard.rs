@@ -15,6 +15,8 @@ use crate::ice::Servers;
 use crate::letter::{Body, Description, Down, Letter, Up, encode, hello_bytes};
 use crate::{IceServer, Meeting, random};
 
+/// How long a call to the introducer may take. A fresh one is quicker than TCP's ever longer waits.
+pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often an offer or an answer is repeated.
 const REPEAT: Duration = Duration::from_secs(1);
 /// How long a connection may take to open once both ends know of it.
@@ -244,10 +246,6 @@ impl<C: Connection> Switchboard<C> {
         self.peers.values().all(|it| it.role == Role::Stranger)
     }
 
-    pub fn lacks_a_link(&self, now: Time) -> bool {
-        self.peers.values().any(|it| it.role > Role::Stranger && !it.is_linked(now))
-    }
-
     /// Takes in what the connections have for it, and dials or gives up where that is due.
     pub fn tick(&mut self, now: Time) {
         let mut letters = Vec::new();
@@ -266,7 +264,8 @@ impl<C: Connection> Switchboard<C> {
             }
             letters.extend(peer.attempt.as_mut().and_then(|it| Some((key, it.poll_letter(now)?))));
         }
-        let is_needed = self.wants_no_link() || self.lacks_a_link(now);
+        let is_needed = self.wants_no_link()
+            || self.peers.values().any(|it| it.role > Role::Stranger && !it.is_linked(now));
         let (heard, asked) = &mut self.introducer;
         if is_needed && self.is_introduced && asked.is_none() && now - *heard > REPEAT {
             *asked = Some(now);

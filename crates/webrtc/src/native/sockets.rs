@@ -1,4 +1,4 @@
-//! A UDP socket on each network, and the candidates that they have: local, by STUN, and by TURN.
+//! A UDP socket on each of a few networks, and the candidates that they have: local, by STUN, and by TURN.
 
 // Only the fuzzer sees it from outside.
 #![allow(missing_docs)]
@@ -30,13 +30,19 @@ const ASK: (Duration, Duration) = (Duration::from_millis(500), Duration::from_se
 const RENEWAL: Duration = Duration::from_secs(2);
 /// A request to a TURN server is repeated at this pace, and this often. The usual ever longer waits would outlast the rejoin window.
 const REPEATS: (Duration, u32) = (Duration::from_millis(500), 80);
+/// Of each version of IP. `str0m` keeps 100 pairs of candidates, and drops those by STUN and TURN first.
+const MOST_HOSTS: usize = 3;
 const MOST_SOCKETS: usize = 256;
 const MOST_SERVERS: usize = 16;
 const MOST_CANDIDATES: usize = 24;
 
 pub struct Sockets {
-    /// The one address to use, if not all.
+    /// The one address to use, if not the best few.
     only: Option<IpAddr>,
+    /// The address from which the introducer was last reached.
+    pub introduced_at: Option<IpAddr>,
+    /// Those whose sockets are offered to new connections.
+    in_use: Vec<IpAddr>,
     sockets: Vec<(SocketAddr, UdpSocket)>,
     servers: Vec<Server>,
     /// What those two have just now.
@@ -81,21 +87,30 @@ pub fn host_of(server: &IceServer) -> Option<String> {
 impl Sockets {
     pub fn bind(only: Option<IpAddr>) -> io::Result<Sockets> {
         let ((sockets, candidates, servers), began) = (Default::default(), Instant::now());
-        let mut bound = Sockets { only, sockets, candidates, servers, began, renew_at: began };
+        let (introduced_at, in_use) = Default::default();
+        let mut bound = Sockets {
+            only,
+            introduced_at,
+            in_use,
+            sockets,
+            candidates,
+            servers,
+            began,
+            renew_at: began,
+        };
         if bound.bind_new()?.is_empty() {
             return Err(io::Error::other("this machine has no network address to use"));
         }
         Ok(bound)
     }
 
-    /// Binds each address that has no socket yet, and gives readers of those. An old one stays, as its address may come back.
+    /// Binds each of the best addresses that has no socket yet, and gives readers of those. An old one stays, as its address may come back.
     pub fn bind_new(&mut self) -> io::Result<Vec<UdpSocket>> {
-        let mut addresses = Vec::from_iter(self.only);
-        if addresses.is_empty() {
-            addresses.extend(if_addrs::get_if_addrs()?.iter().map(|it| it.ip()));
-            let has_network = addresses.iter().any(|it| it.is_ipv4() && !it.is_loopback());
-            addresses.retain(|it| !(has_network && it.is_loopback()));
-        }
+        self.in_use = match self.only {
+            Some(only) => vec![only],
+            None => best_addresses(self.introduced_at)?,
+        };
+        let mut addresses = self.in_use.clone();
         addresses.retain(|&it| self.sockets.iter().all(|(local, _)| local.ip() != it));
         addresses.truncate(MOST_SOCKETS.saturating_sub(self.sockets.len()));
         let mut readers = Vec::new();
@@ -119,7 +134,11 @@ impl Sockets {
     }
 
     pub fn add_server(&mut self, address: SocketAddr, server: &IceServer) {
-        for &(local, _) in self.sockets.iter().filter(|(local, _)| local.is_ipv4()) {
+        let is_in_use = |local: &SocketAddr| self.in_use.contains(&local.ip());
+        for local in self.sockets.iter().map(|it| it.0).filter(|it| it.is_ipv4() && is_in_use(it)) {
+            if self.servers.len() == MOST_SERVERS {
+                self.servers.retain(|it| is_in_use(&it.local));
+            }
             let is_it = |it: &Server| (it.local, it.address) == (local, address);
             if !self.servers.iter().any(is_it) && self.servers.len() < MOST_SERVERS {
                 self.servers.push(Server::new(local, address));
@@ -221,9 +240,8 @@ impl Sockets {
     }
 
     fn gather(&mut self) {
-        let hosts =
-            self.sockets.iter().filter_map(|&(local, _)| Candidate::host(local, "udp").ok());
-        self.candidates = hosts.collect();
+        let hosts = self.sockets.iter().filter(|(local, _)| self.in_use.contains(&local.ip()));
+        self.candidates = hosts.filter_map(|it| Candidate::host(it.0, "udp").ok()).collect();
         for Server { local, public, relay, .. } in &self.servers {
             let seen = public.and_then(|it| Candidate::server_reflexive(it, *local, "udp").ok());
             add(&mut self.candidates, seen);
@@ -264,6 +282,21 @@ impl Server {
             Message::from_bytes(bytes).ok().filter(|it| it.transaction_id() == self.question)?;
         Some(answer.attribute::<XorMappedAddress>().ok()?.addr(self.question))
     }
+}
+
+/// This machine's, with first those that lead to the introducer and to the internet.
+fn best_addresses(introduced_at: Option<IpAddr>) -> io::Result<Vec<IpAddr>> {
+    // Connecting sends nothing. It only has the system choose a route.
+    let routed = [("0.0.0.0:0", "192.0.2.1:9"), ("[::]:0", "[2001:db8::1]:9")].map(|(any, far)| {
+        let socket = UdpSocket::bind(any).ok().filter(|it| it.connect(far).is_ok())?;
+        Some(socket.local_addr().ok()?.ip())
+    });
+    let mut all = Vec::from_iter(if_addrs::get_if_addrs()?.iter().map(|it| it.ip()));
+    let has_network = all.iter().any(|it| it.is_ipv4() && !it.is_loopback());
+    all.retain(|it| !(has_network && it.is_loopback()));
+    all.sort_by_key(|&it| (Some(it) != introduced_at, !routed.contains(&Some(it))));
+    let best = |is_ipv4| all.iter().filter(move |it| it.is_ipv4() == is_ipv4).take(MOST_HOSTS);
+    Ok(best(true).chain(best(false)).copied().collect())
 }
 
 /// Sends what is due, and says whether the client is still of use.

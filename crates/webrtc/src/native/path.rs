@@ -1,0 +1,43 @@
+//! Tells when a connection's path has died while another lives. In an outage all are silent, and none is given up.
+
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+/// The first byte of its datagrams, by RFC 7983. They go by the path in use, and checks by every path.
+const DTLS: RangeInclusive<u8> = 20..=63;
+/// Whatever comes by another path this soon may have been on its way as an outage began.
+const SILENCE: Duration = Duration::from_secs(1);
+/// The path in use has this long to follow another out of an outage. Each end checks it once a second.
+const GRACE: Duration = Duration::from_millis(1500);
+
+/// A datagram's source and destination.
+pub type Ends = [SocketAddr; 2];
+
+#[derive(Default)]
+pub struct Path {
+    /// And when anything last came by it.
+    in_use: Option<(Ends, Instant)>,
+    /// When another was first heard in its silence.
+    outlived: Option<Instant>,
+}
+
+impl Path {
+    /// Gives the addresses that this shows to be gone.
+    pub fn handle_datagram(&mut self, now: Instant, ends: Ends, bytes: &[u8]) -> Vec<SocketAddr> {
+        let is_data = bytes.first().is_some_and(|first| DTLS.contains(first));
+        if is_data || self.in_use.is_some_and(|(its, _)| its == ends) {
+            *self = Path { in_use: Some((ends, now)), outlived: None };
+        } else if let Some((old, heard)) = self.in_use
+            && now - heard >= SILENCE
+            && now - *self.outlived.get_or_insert(now) >= GRACE
+        {
+            *self = Path::default();
+            return old.into_iter().filter(|it| !ends.contains(it)).collect();
+        }
+        Vec::new()
+    }
+}
+
+#[cfg(test)]
+mod tests;
