@@ -8,6 +8,7 @@ import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nextEvening, ol
 import { setClocks, sleepers } from "./clocks.mjs";
 import { figures } from "./figures.mjs";
 import { gapStays, tabsAlone, thumb } from "./keeping.mjs";
+import { links } from "./links.mjs";
 import { Record } from "./record.mjs";
 import { iceServers, lobby, upright, waysOn, wrongFile } from "./screens.mjs";
 import { leagueLinks, replays, sitDown, spectators } from "./watching.mjs";
@@ -581,6 +582,7 @@ const tests = {
   wrong_file: wrongFile,
   lobby,
   upright,
+  ...links,
   missed_result: missedResult,
   hidden_finish: hiddenFinish,
   last_screen: lastScreen,

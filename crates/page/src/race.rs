@@ -303,9 +303,11 @@ impl Racer {
         }
     }
 
-    /// Stands in for the endpoint's timer, which a hidden tab slows.
-    pub fn wake(&self) {
+    /// Stands in for the endpoint's timer, which a hidden tab slows, and for the frames of a leaver, whose vote may be needed.
+    pub fn wake(&mut self) -> Result<(), JsError> {
         self.endpoint.iter().for_each(Endpoint::wake);
+        let has_left = matches!(&self.phase, Phase::Racing(player, _) if player.has_left());
+        if has_left { self.frame() } else { Ok(()) }
     }
 
     /// One animation frame.

@@ -18,7 +18,7 @@ use web_sys::{BinaryType, Event, MessageEvent, WebSocket};
 
 use crate::Meeting;
 use crate::letter::LONGEST_MESSAGE;
-use crate::switchboard::Switchboard;
+use crate::switchboard::{DIAL_TIMEOUT, Switchboard};
 pub use clock::{now, refresh_time};
 use connection::Rtc;
 use events::{Alarm, Listener};
@@ -121,6 +121,9 @@ impl Shared {
     }
 
     fn dial_again(self: &Rc<Self>) {
+        if self.board.borrow().introduction().is_some() {
+            return;
+        }
         if self.scout.as_ref().is_some_and(Scout::puts_off_dial) {
             self.redial.set(REDIAL);
         } else {
@@ -139,6 +142,7 @@ impl Shared {
         };
         let _listeners = [listen("message", Shared::hear), listen("close", Shared::lose)];
         self.socket.replace(Some(Socket { socket, _listeners }));
+        self.redial.set(DIAL_TIMEOUT);
     }
 
     fn hear(self: &Rc<Self>, event: Event) {

@@ -37,7 +37,7 @@ pub enum StartError {
 
 /// One player's end of a race, in a browser. It has the methods of `skidline-net`'s `Player` that don't block.
 ///
-/// While its tab is hidden it does nothing, as if its process were paused. Dropping it is a crash: to go politely,
+/// While its tab is hidden it does nothing, as if its process were paused, unless it has left. Dropping it is a crash: to go politely,
 /// [`leave`](Player::leave) and refresh until it [is done](Player::is_done). It saves nothing.
 pub struct Player<G: Game> {
     simulation: Simulation<G>,
@@ -53,6 +53,7 @@ struct Talker {
     listener: Box<dyn FnMut(&Feed)>,
     /// `None` once it is done.
     wake: Option<Wake>,
+    has_left: bool,
     alarm: Alarm,
 }
 
@@ -74,6 +75,7 @@ impl<G: Game> Player<G> {
                 feeds: Vec::new(),
                 listener: Box::new(|_| ()),
                 wake: Some(Wake { at: now(), on_datagram: true }),
+                has_left: false,
                 alarm: Alarm::new(call(Talker::turn)),
             })
         });
@@ -85,7 +87,9 @@ impl<G: Game> Player<G> {
     /// Call it in each `requestAnimationFrame` until it [is done](Player::is_done). It fails only if the game
     /// gives a [`BadRanking`](skidline_sync::BadRanking), and the player is then out of the race.
     pub fn refresh(&mut self, input: G::Input) -> io::Result<View<'_, G::State>> {
-        let (began, mut talker) = (refresh_time(), self.talker.borrow_mut());
+        // A hidden tab's display has no refreshes.
+        let began = if is_hidden() { now() } else { refresh_time() };
+        let mut talker = self.talker.borrow_mut();
         self.simulation.handle_refresh(began, input);
         talker.node.handle_feedback(self.simulation.poll_feedback());
         talker.turn();
@@ -115,6 +119,7 @@ impl<G: Game> Player<G> {
     pub fn leave(&mut self) {
         self.simulation.mute();
         self.with_node(Node::leave);
+        self.talker.borrow_mut().has_left = true;
     }
 
     /// Whether it has been told to [`leave`](Player::leave).
@@ -194,8 +199,8 @@ impl Talker {
 
     fn turn(&mut self) {
         // A hidden tab gets no frames and few timers. Half running would be worse for the others than a clean pause.
-        let is_hidden = || window().document().is_some_and(|document| document.hidden());
-        if self.wake.is_none() || self.node.ending().is_none() && is_hidden() {
+        let gives_inputs = !self.has_left && self.node.ending().is_none();
+        if self.wake.is_none() || gives_inputs && is_hidden() {
             return;
         }
         self.mind_the_deadline();
@@ -222,4 +227,8 @@ impl Talker {
             self.node.recall_start();
         }
     }
+}
+
+fn is_hidden() -> bool {
+    window().document().is_some_and(|document| document.hidden())
 }
