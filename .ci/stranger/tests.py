@@ -808,6 +808,39 @@ async def a_host_gives_no_link_to_a_port_that_something_else_has():
 
 
 @test
+async def a_stun_server_is_found_once_its_name_can_be_looked_up():
+    hosts = OUT / "hosts"
+    hosts.touch()
+    subprocess.run(["mount", "--bind", hosts, "/etc/hosts"], check=True)
+    with socket.socket(type=socket.SOCK_DGRAM) as stun:
+        stun.bind(("127.0.0.1", 3478))
+        os.environ["SKIDLINE_LOG"] = "warn"
+        await host("--ice=stun:stun.test:3478").says("no IPv4 address was found")
+        hosts.write_text("127.0.0.1 stun.test\n")
+        await until("it asks that server", lambda: select.select([stun], [], [], 0)[0])
+
+
+@known_issue
+async def a_guest_by_the_link_who_restarts_gets_back_in_with_the_server_dead():
+    hosting = player("host", "host", "--no-relay", "--server", await serve(), "--players=2", "--seconds=200")
+    link = await hosting.says(LINK)
+    guest = player("guest", "join", link)
+    await guest.says("Racing")
+    os.kill(*processes("serve"), signal.SIGKILL)
+    since = len(hosting.text())
+    guest.crash()
+    player("again", "join", link, data="guest")
+    assert await is_back_in_time(hosting, since), "known issue R329"
+
+
+@known_issue
+async def a_player_who_hides_outlasts_the_death_of_its_relay():
+    hosting, _ = await race_behind_a_relay()
+    os.kill(*processes("--config-path"), signal.SIGKILL)
+    assert await is_back_in_time(hosting, len(hosting.text())), "known issue R302"
+
+
+@test
 async def silent_connections_keep_nobody_from_the_introducer():
     server = await serve(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
     seat = await Visitor(server, "room").enter()
