@@ -300,6 +300,82 @@ async def full_disk_at_first(rig):
     await rig.copy()
 
 
+# Failover
+
+
+async def replicated(rig):
+    """A primary, its synchronous standby, the line that stands for their address, and a copy."""
+    primary = Postgres(rig)
+    standby, line = Postgres(rig, standby_of=primary), await Line(primary.port).open()
+    primary.select("ALTER SYSTEM SET synchronous_standby_names = '*'"), primary.select("SELECT pg_reload_conf()")
+    await until(lambda: primary.select("SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"), "no standby")
+    return primary, standby, line, await rig.copy("--rate", 100000, "--database", primary.url(line.port))
+
+
+@case
+async def cancelled_wait(rig):
+    """The standby goes down as a result is filed, and every wait for it is cancelled. No seat gets a receipt."""
+    primary, standby, _, copy = await replicated(rig)
+    race = await copy.race(keys(8))
+    result = race.start().finish(ORDER)
+    with closing(psycopg2.connect(primary.url())) as holder:
+        holder.cursor().execute("LOCK TABLE placings IN SHARE MODE")
+        receipts = [asyncio.create_task(insist(copy, race, result)) for _ in range(3)]
+        filing = "SELECT 1 FROM pg_locks WHERE NOT granted AND relation = 'placings'::regclass"
+        await until(lambda: primary.select(filing), "it is not filed")
+        standby.run("pg_ctl", "-m", "immediate", "stop")
+    for _ in range(50):
+        primary.select("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+        await asyncio.sleep(0.1)
+    assert not any(it.done() for it in receipts), "it confirms what the standby lacks"
+    standby.start()
+    await asyncio.gather(*receipts)
+
+
+@case
+async def replaced_primary(rig):
+    """The standby is promoted, and a copy's open connections stay with the old primary. It denies no race of the new one."""
+    primary, standby, line, copy = await replicated(rig)
+    await asyncio.gather(*(copy.get("/") for _ in range(20)))
+    assert standby.run("pg_ctl", "promote") == 0
+    line.to = standby.port
+    [(race, *_)] = await finished(await rig.copy("--rate", 100000, "--database", standby.url()), 1)
+
+    async def knows_it():
+        statuses = {it[0] for it in await asyncio.gather(*(copy.get(f"/v1/races/{race.id}") for _ in range(8)))}
+        assert 404 not in statuses, "it answers from the old primary"
+        return statuses == {200}
+
+    await until(knows_it, "it does not find the new primary")
+
+
+@case
+async def standby_down(rig):
+    """Readers give up on a copy whose every commit waits. The sessions that it drops for them don't pile up."""
+    primary, standby, _, copy = await replicated(rig)
+    standby.run("pg_ctl", "-m", "immediate", "stop")
+    waiting, seen = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'", set()
+
+    async def has_replaced_many():
+        await asyncio.gather(*(copy.get(it, patience=1) for it in ["/health", *["/"] * 8]))
+        seen.update(now := primary.select(waiting))
+        assert len(now) <= 17, f"one copy holds {len(now)} connections"
+        return len(seen) > 24
+
+    await until(has_replaced_many, "it stops trying", 300)
+    standby.start()
+    await until(lambda: is_healthy(copy), "it does not serve again")
+
+
+@case
+async def narrow_encoding(rig):
+    """A database that can't hold every name is refused at the start."""
+    pg = Postgres(rig)
+    pg.select("CREATE DATABASE narrow ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0")
+    status, said = await rig.program(rig.binary, "league", "init", "--database", pg.url(name="narrow"))
+    assert status != 0 and "UTF8" in said, said
+
+
 # Handing in
 
 

@@ -275,13 +275,16 @@ def identity(paper):
 class Postgres:
     """A server of its own, as in .ci/league."""
 
-    def __init__(self, rig, settings=""):
+    def __init__(self, rig, settings="", standby_of=None):
         self.port, self.settings, self.data = free_port(), settings, Path(tempfile.mkdtemp(prefix="league-pg-"))
         self.owner = ["runuser", "-u", "postgres", "--"] if os.getuid() == 0 else []
         if self.owner:
             shutil.chown(self.data, "postgres")
         rig.cleanups += [lambda: shutil.rmtree(self.data), lambda: self.run("pg_ctl", "-m", "immediate", "stop")]
-        self.run("initdb", "--no-sync", "-U", "postgres", "-A", "trust")
+        if standby_of:
+            self.run("pg_basebackup", "-d", standby_of.url(), "-D", f"{self.data}/pg", "-R", "-c", "fast", "--no-sync")
+        else:
+            self.run("initdb", "--no-sync", "-U", "postgres", "-A", "trust")
         self.start()
 
     def run(self, program, *words):
@@ -388,7 +391,10 @@ class Rig:
         for cleanup in reversed(self.cleanups):
             cleanup()
         await self.http.close()
+        logs = (it.read_text(errors="replace") for it in self.work.glob("*.log"))
+        panics = [it[it.index("panicked") :][:1000] for it in logs if "panicked" in it]
         shutil.rmtree(self.work, ignore_errors=True)
+        assert not panics, panics
 
     async def copy(self, *flags, data="league", env=None):
         return await Copy(self, self.work / data, *flags, env=env).start()

@@ -14,7 +14,7 @@ use skidline_sync::{PublicKey, Seat};
 use crate::counting::Gist;
 use crate::database::{Database, json, list};
 use crate::rating::Change;
-use crate::tables::{self, Paper, Player, Race};
+use crate::tables::{self, Name, Paper, Player, Race};
 
 const PLACINGS: &str = "SELECT * FROM placings";
 const MOST_FOUND: u32 = 50;
@@ -42,13 +42,15 @@ pub async fn leaderboard(
     let Cursor { rank, score, key } =
         after.unwrap_or(Cursor { rank: 0, score: 1e9, key: PublicKey::default() });
     let sql = "SELECT * FROM players WHERE races > 0 AND (score, key) < ($1, $2) ORDER BY score DESC, key DESC LIMIT $3";
-    let parameters = [score.into(), key.to_string().into(), limit.into()];
-    let players: Vec<Player> =
+    let parameters = [score.into(), key.to_string().into(), (limit + 1).into()];
+    let mut players: Vec<Player> =
         database.connect_for_request().await?.select(sql, parameters).await?;
+    let has_more = players.len() > limit as usize;
+    players.truncate(limit as usize);
     let players = Vec::from_iter(
         (i64::from(rank) + 1..).zip(players).map(|(rank, it)| standing(Some(rank), it)),
     );
-    let last = players.last().filter(|_| players.len() == limit as usize);
+    let last = players.last().filter(|_| has_more);
     let next = last.map(|it| format!("{}_{}_{}", it.rank.unwrap_or(0), it.score, it.key));
     Ok(Leaderboard { players, next })
 }
@@ -176,7 +178,7 @@ pub async fn papers(database: &Database, id: &str) -> Result<Vec<KeptPaper>> {
 
 /// Some of the players whose name or key begins with `text`, the best first.
 pub async fn search(database: &Database, text: &str) -> Result<Vec<Standing>> {
-    let text = text.trim().replace(char::is_control, "").to_ascii_lowercase();
+    let text = Name::fold(&text.trim().replace(char::is_control, ""));
     let sql = "SELECT * FROM players WHERE key IN (
         SELECT key FROM (SELECT key FROM names WHERE name >= $1 AND name < $2 ORDER BY name LIMIT $3) AS named
         UNION SELECT key FROM (SELECT key FROM players WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3) AS keyed
@@ -187,7 +189,7 @@ pub async fn search(database: &Database, text: &str) -> Result<Vec<Standing>> {
         database.connect_for_request().await?.select(sql, parameters).await?;
     // A name may have been changed since, and a few letters are the start of many a key.
     let is_meant = |it: &Player| {
-        it.name.to_ascii_lowercase().starts_with(&text)
+        Name::fold(&it.name).starts_with(&text)
             || text.len() >= 6 && it.key.to_string().starts_with(&text)
     };
     Ok(players.into_iter().filter(is_meant).map(|it| standing(None, it)).collect())

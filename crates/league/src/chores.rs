@@ -5,20 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use serde_json::Value;
 use skidline_league_client::unix_ms;
+use tokio::sync::Mutex;
 
 use crate::database::Turn;
-use crate::tables::Race;
+use crate::tables::{Name, Player, Race};
 use crate::{League, http, queue, uptime};
 
 pub async fn run(league: Arc<League>) -> Infallible {
-    let league = &*league;
+    let (league, last_named) = (&*league, Mutex::default());
     tokio::select! {
         never = every(100, league, "matching", || queue::make_races(league)) => never,
         // By itself too, so that a long round of hearings leaves no gap.
         never = every(1000, league, "uptime", || async { uptime::note(&league.database, league.began).await.map(drop) }) => never,
         never = every(1000, league, "hearings", || close_hearings(league)) => never,
         never = every(2000, league, "sweeping", || sweep(league)) => never,
+        never = every(2000, league, "naming", || list_names(league, &last_named)) => never,
     }
 }
 
@@ -55,4 +58,17 @@ async fn sweep(league: &League) -> Result<()> {
                AND key IN (SELECT key FROM tickets WHERE expires < $1 FOR UPDATE SKIP LOCKED)";
     turn.run(sql, [now.into()]).await?;
     turn.commit().await
+}
+
+/// Goes round the players, from the key `after`, and lists each for the search. An older copy leaves them out, or folds only ASCII.
+async fn list_names(league: &League, after: &Mutex<String>) -> Result<()> {
+    const AT_ONCE: usize = 500;
+    let (mut after, mut connection) = (after.lock().await, league.database.connect().await?);
+    let sql = "SELECT * FROM players WHERE key > $1 ORDER BY key LIMIT $2";
+    let players: Vec<Player> =
+        connection.select(sql, [after.as_str().into(), AT_ONCE.into()]).await?;
+    let names = Vec::from_iter(players.iter().map(Name::of));
+    connection.insert::<_, Value>(&names, "NOTHING").await?;
+    *after = players.get(AT_ONCE - 1).map_or_else(String::new, |it| it.key.to_string());
+    Ok(())
 }

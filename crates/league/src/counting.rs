@@ -78,12 +78,12 @@ impl Counter {
     ) -> Result<Receipt, Refusal> {
         let (desk, identity) = (self.desk(id), result.id());
         let (race, _) = self.seat_in(id, by).await?;
-        if race.result == Some(identity) && race.folio.is_some() {
+        if race.has_filed(identity) {
             return Ok(receipt(&race, identity));
         }
         // What is on the desk now was filed since that look, so it is no older than this request.
         let mut filed = desk.lock().await;
-        if let Some(race) = filed.as_ref().filter(|it| it.result == Some(identity)) {
+        if let Some(race) = filed.as_ref().filter(|it| it.has_filed(identity)) {
             return Ok(receipt(race, identity));
         }
         let paper = self.verify(&race, move |roster| verdict::of_result(&result, roster)).await?;
@@ -200,15 +200,20 @@ fn seat_of(race: &Race, key: &PublicKey) -> Result<usize, Refusal> {
 
 fn receipt(race: &Race, paper: Bytes<32>) -> Receipt {
     debug_assert!(race.state != RaceState::Open, "nothing is confirmed before it is filed");
-    let Race { state, result, since, folio, .. } = *race;
+    let Race { state, result, since, .. } = *race;
+    let folio = race.folio.as_ref().map(|it| it.folio);
     let (race, cheaters) = (race.id.clone(), Vec::new());
     Receipt { race, paper, is_for_a_record: false, state, result, since, cheaters, folio }
 }
 
 async fn look_up(database: Database, ids: Vec<String>) -> Result<Vec<Option<Race>>> {
     let sql = "SELECT * FROM races WHERE id IN LIST($1)";
-    let races: Vec<Race> =
-        database.connect().await?.select(sql, [list(BTreeSet::from_iter(&ids))]).await?;
+    let mut connection = database.connect().await?;
+    let races: Vec<Race> = connection.select(sql, [list(BTreeSet::from_iter(&ids))]).await?;
     let races = BTreeMap::from_iter(races.iter().map(|race| (&race.id, race)));
+    // Only these may be answered with no filing, by a receipt or as unknown.
+    if ids.iter().any(|id| races.get(id).is_none_or(|it| it.result.is_some())) {
+        connection.vouch().await?;
+    }
     Ok(ids.iter().map(|id| races.get(id).map(|&race| race.clone())).collect())
 }

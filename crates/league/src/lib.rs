@@ -32,6 +32,7 @@ use tokio::task::JoinSet;
 use accounts::Accounts;
 use counting::Counter;
 use database::Database;
+pub use database::start_log;
 use http::Gate;
 use metrics::Metrics;
 use queue::Queue;

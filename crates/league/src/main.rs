@@ -33,7 +33,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    skidline_terminal::log_if_asked();
+    skidline_league::start_log();
     skidline_terminal::exit_status(run(Arguments::parse()))
 }
 

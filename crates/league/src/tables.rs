@@ -81,13 +81,24 @@ impl Player {
     }
 }
 
-/// A name that a player has had, with ASCII in lower case, for the search.
+/// A name that a player has had, [folded](Name::fold) for the search.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Name {
     pub name: String,
     pub key: PublicKey,
 }
 table!(Name, "names", "name, key",);
+
+impl Name {
+    pub fn of(player: &Player) -> Name {
+        Name { name: Name::fold(&player.name), key: player.key }
+    }
+
+    /// In lower case. It goes by way of the upper, since a capital may have two small forms.
+    pub fn fold(text: &str) -> String {
+        text.chars().flat_map(char::to_uppercase).flat_map(char::to_lowercase).collect()
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Race {
@@ -105,12 +116,20 @@ pub struct Race {
     pub due: i64,
     /// Whether the league may lack a paper of this race by its own fault: one of the three constants below.
     pub lost: i64,
-    /// Of the last commit that changed it. None until a paper is handed in to this release.
+    /// None until a paper is handed in to a release that has folios.
     #[serde(with = "nested")]
-    pub folio: Option<Folio>,
+    pub folio: Option<Stamp>,
 }
 table!(Race, "races", "id", roster names state result since due lost folio);
 table!(Folio, "books", "book", number);
+
+/// The folio of a race's last filing, and the result that it then had. A copy of protocol 4 files a result and leaves this as it was.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stamp {
+    #[serde(flatten)]
+    pub folio: Folio,
+    pub result: Option<Bytes<32>>,
+}
 
 impl Race {
     pub const NOT_LOST: i64 = 0;
@@ -131,6 +150,12 @@ impl Race {
             lost: Race::NOT_LOST,
             folio: None,
         }
+    }
+
+    /// Whether this result counts, and the race's folio is known to cover it.
+    pub fn has_filed(&self, result: Bytes<32>) -> bool {
+        self.result == Some(result)
+            && self.folio.as_ref().is_some_and(|it| it.result == self.result)
     }
 
     /// How the names of races made at `time` begin. They sort by age, and so go to the end of each index.

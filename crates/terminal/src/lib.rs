@@ -16,7 +16,7 @@ use std::io::ErrorKind;
 use std::process::ExitCode;
 
 pub use flag::Flag;
-pub use log::log_if_asked;
+pub use log::{log_beside, log_if_asked};
 pub use signal_hook::consts::{SIGINT, SIGTERM};
 pub use stream::never_wait_to_print;
 use stream::{ERR, OUT};

@@ -19,10 +19,16 @@ const REPEAT: Duration = Duration::from_secs(60);
 /// Prints the libraries' warnings [for the player](FOR_THE_PLAYER). Sends the log to standard error too if `SKIDLINE_LOG`
 /// is set, to a level such as `info` or to a list such as `skidline=debug,iroh=info`. Child processes inherit that.
 pub fn log_if_asked() {
+    log_beside(None::<Causes>);
+}
+
+/// The same, for a program with a `listener` of its own.
+pub fn log_beside(listener: impl Layer<tracing_subscriber::Registry> + Send + Sync) {
     let for_the_player = Targets::new().with_target(FOR_THE_PLAYER, LevelFilter::WARN);
     let log =
         asked().map(|it| tracing_subscriber::fmt::layer().with_writer(|| Log).with_filter(it));
     tracing_subscriber::registry()
+        .with(listener)
         .with(Causes::default().with_filter(for_the_player))
         .with(log)
         .init();

@@ -50,7 +50,9 @@ pub async fn look_up(
     let books = [list(BTreeSet::from_iter(lists.iter().flatten()))];
     let sql = "SELECT * FROM books WHERE book IN LIST($1)";
     let (folios, cover): (Vec<Folio>, _) = if lists.iter().all(|it| it.len() <= FEW) {
-        (database.connect().await?.select(sql, books).await?, None)
+        let mut connection = database.connect().await?;
+        connection.vouch().await?;
+        (connection.select(sql, books).await?, None)
     } else {
         let mut transaction = database.begin().await?;
         let folios = transaction.select(sql, books).await?;

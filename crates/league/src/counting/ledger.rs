@@ -20,7 +20,7 @@ use crate::database::{Database, Transaction, json, list};
 use crate::metrics::Metrics;
 use crate::rating::{Change, Form, Note, rate};
 use crate::refusal::Refusal;
-use crate::tables::{Handout, Name, Paper, Placing, Player, Race, face};
+use crate::tables::{Handout, Name, Paper, Placing, Player, Race, Stamp, face};
 
 /// Liars who hold a quorum could sign any number.
 const MOST_RESULTS: usize = 3;
@@ -67,6 +67,8 @@ struct Case {
     new_slots: BTreeSet<String>,
     /// What it has done to its players so far.
     placings: Vec<Placing>,
+    /// Whether a receipt is due that the race's folio may not cover.
+    is_to_stamp: bool,
     is_to_rate: bool,
     /// Whether more has come than proofs, which leave the order as it is.
     is_to_judge: bool,
@@ -91,7 +93,12 @@ pub async fn file(
     for filing in &filings {
         let case = cases.get_mut(&filing.race).filter(|it| it.fault.is_none());
         refusals.push(match (case, &filing.motion) {
-            (Some(case), Motion::Take(paper)) => case.take(paper, now, hearing_ms).err(),
+            (Some(case), Motion::Take(paper)) => {
+                let was_counted = case.is_counted(paper);
+                let refusal = case.take(paper, now, hearing_ms).err();
+                case.is_to_stamp |= refusal.is_none() && !was_counted;
+                refusal
+            }
             (Some(case), &Motion::Close { had_an_outage }) => {
                 case.close(had_an_outage, now);
                 None
@@ -106,12 +113,10 @@ pub async fn file(
 
     let old_names = BTreeMap::from_iter(players.values().map(|it| (it.key, it.name.clone())));
     let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
-    let is_to_save = |it: &Case| {
-        it.is_to_rate || !it.new_slots.is_empty() || it.race.folio.is_none() && it.fault.is_none()
-    };
+    let is_to_save = |it: &Case| it.is_to_rate || it.is_to_stamp;
     let folio = match cases.values().any(is_to_save) {
         true => Some(book.turn(&mut transaction).await?),
-        false => None,
+        false => transaction.vouch().await.map(|()| None)?,
     };
     for case in cases.values_mut().filter(|it| is_to_save(it)) {
         if case.is_to_rate {
@@ -124,13 +129,13 @@ pub async fn file(
             }
         }
         papers.extend(case.papers.drain(..).filter(|it| case.new_slots.contains(&it.slot)));
-        case.race.folio = folio;
+        case.race.folio = folio.map(|folio| Stamp { folio, result: case.race.result });
         races.push(case.race.clone());
     }
     let rated = BTreeSet::from_iter(placings.iter().map(|it| it.key));
     let rated = Vec::from_iter(rated.iter().filter_map(|key| players.remove(key)));
     let renamed = rated.iter().filter(|it| old_names.get(&it.key) != Some(&it.name));
-    let names = renamed.map(|it| Name { name: it.name.to_ascii_lowercase(), key: it.key });
+    let names = renamed.map(Name::of);
     transaction.put(&rated).await?;
     transaction.insert::<_, Value>(&Vec::from_iter(names), "NOTHING").await?;
     transaction.put(&papers).await?;
@@ -171,8 +176,19 @@ async fn open(
     let mut cases = BTreeMap::new();
     for race in transaction.select::<Race>(&sql, [list(filings.iter().map(|it| &it.race))]).await? {
         let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
-        let (papers, new_slots, placings, is_to_rate, is_to_judge) = Default::default();
-        let case = Case { race, keys, papers, new_slots, placings, is_to_rate, is_to_judge, fault };
+        let (papers, new_slots, placings, is_to_stamp, is_to_rate, is_to_judge) =
+            Default::default();
+        let case = Case {
+            race,
+            keys,
+            papers,
+            new_slots,
+            placings,
+            is_to_stamp,
+            is_to_rate,
+            is_to_judge,
+            fault,
+        };
         cases.insert(case.race.id.clone(), case);
     }
     // Nearly every race is either new, or has just this result already.
@@ -250,7 +266,7 @@ async fn lock_players(
 
 impl Case {
     fn is_counted(&self, paper: &Paper) -> bool {
-        self.race.result.is_some_and(|id| id.to_string() == paper.slot)
+        paper.slot.parse().is_ok_and(|it| self.race.has_filed(it))
     }
 
     /// Every paper that gets a receipt is kept, but for a proof, or a record of a race that has a result, that names no new cheater.

@@ -224,7 +224,7 @@ async fn offer_link(
 #[into_params(parameter_in = Query)]
 pub struct Paging {
     /// The `next` of the page before.
-    after: Option<String>,
+    pub after: Option<String>,
     /// From 1 to 1,000. By default 50.
     limit: Option<u32>,
 }

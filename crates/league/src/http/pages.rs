@@ -41,13 +41,18 @@ pub async fn nowhere(uri: Uri) -> Response {
 }
 
 async fn front(league: Shared, paging: Query<api::Paging>) -> Response {
+    let nobody = if paging.after.is_some() {
+        "There are no more players."
+    } else {
+        "No race has been counted yet."
+    };
     let body = async {
         let races = league.fetch(board::latest(&league.database)).await?;
         let Json(Leaderboard { players, next }) = api::leaderboard(league, paging).await?;
         Ok(html! {
             h1 { "Leaderboard" }
             p.faint { "A score is a rating less three times its uncertainty, and less any fine for proved cheating." }
-            @if players.is_empty() { p { "No race has been counted yet." } } @else { (standings(&players)) }
+            @if players.is_empty() { p { (nobody) } } @else { (standings(&players)) }
             @if let Some(next) = next { p { a href={ "?after=" (next) } { "Next page" } } }
             @if !races.is_empty() {
                 h2 { "Latest races" }

@@ -361,3 +361,23 @@ async fn many_books_are_asked_about_once_and_a_loss_among_them_is_still_found() 
     let doubted = receipts.check(copy, key).await.unwrap();
     assert_eq!(Vec::from_iter(doubted.iter().map(|it| (it.paper, it.is_lost))), [(6, true)]);
 }
+
+/// A copy of protocol 4 takes the second paper, after the backup, and leaves the race's folio as it was.
+#[tokio::test]
+async fn a_receipts_folio_covers_a_paper_that_an_old_copy_has_filed() {
+    for is_a_result in [true, false] {
+        let (field, mut receipts) = (Field::open("--seats 2").await, Receipts::default());
+        let first = Kept::abandoned(field.race().await, 1);
+        first.hand_in(&field).await;
+        back_up(&field).await;
+        let second =
+            if is_a_result { Kept::finished(first.race) } else { Kept::abandoned(first.race, 0) };
+        second.hand_in(&field).await;
+        field.sql("UPDATE races SET folio = (SELECT folio FROM old_races)").await;
+        second.hand_in(&field).await;
+        receipts.keep((), second.receipt(&field));
+        restore(&field).await;
+        let doubted = receipts.check(&field.copies[1], &second.race.keys[0]).await.unwrap();
+        assert!(doubted.iter().any(|it| it.is_lost), "the loss goes unnoticed");
+    }
+}

@@ -75,3 +75,29 @@ async fn a_wrong_path_gives_a_person_a_page_and_a_program_a_problem() {
     assert!(status == 404 && page.contains("href=\"./../\""), "{page}");
     assert_eq!(refusal(field.copies[0].get::<()>("/v1/no").await), (404, "unknown".into()));
 }
+
+/// As when a copy of protocol 4 has counted their first race.
+#[tokio::test]
+async fn a_player_whose_name_was_never_listed_is_found_in_any_case_and_alphabet() {
+    let field = Field::open("--seats 2").await;
+    let race = field.race().await;
+    field.sql(r#"UPDATE races SET names = '["Émile","Иван"]'"#).await;
+    field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+    for _ in 0..2 {
+        field.until_found("SELECT 1 AS found WHERE (SELECT COUNT(*) FROM names) = 2").await;
+        for (key, text) in race.keys.iter().zip(["éMI", "иВАН"]) {
+            let page = read(&field, &format!("/players?q={text}")).await.1;
+            assert!(page.contains(&key.public().to_string()), "{text} is not found");
+        }
+        field.sql("DELETE FROM names").await;
+    }
+}
+
+#[tokio::test]
+async fn a_full_last_page_has_no_next() {
+    let field = Field::open("--seats 2").await;
+    let race = field.race().await;
+    field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+    assert!(read(&field, "/?limit=1").await.1.contains("Next page"));
+    assert!(!read(&field, "/?limit=2").await.1.contains("Next page"));
+}
