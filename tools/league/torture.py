@@ -238,6 +238,8 @@ class Trial:
         else:
             select = self.pg.select
         self.found += self.violations(select, await self.board())
+        if not self.faults or not any(self.receipts.values()):
+            self.found.append("there was no fault, or no receipt, so nothing is shown")
         print(f"faults {dict(self.faults)}\nanswers {dict(self.answers)}")
         print(
             f"{len(self.rosters)} rosters, {sum(map(len, self.receipts.values()))} receipts,",
@@ -273,7 +275,7 @@ class Trial:
             for it in self.rosters
             if it not in races or json.loads(races[it][2]) != self.rosters[it]
         )
-        history, kinds = defaultdict(list), defaultdict(set)
+        history, kinds, wins = defaultdict(list), defaultdict(set), Counter()
         for name, (race, kind, state, places) in self.plans.items():
             if races.get(name, [None])[0] != state:
                 yield f"{name}, {kind}, is {races.get(name, [None])[0]}"
@@ -291,13 +293,16 @@ class Trial:
                 yield f"{name}, {kind}, has the places {[it[0] for it in rows]}, not {places}"
             forms = [json.loads(it[1]) for it in rows]
             for key, row, form, due in zip(race.keys, rows, forms, changes(forms, places)):
+                # A void with no finisher raises nobody.
+                due = (min(due[0], 0), 0) if state == "void" else due
                 if abs(row[2] - due[0]) + abs(row[3] - due[1]) > 1e-9 or (state == "finished" and row[4] + row[5]):
                     yield f"{name} changes {key.hex} by {row[2:]}, not {due}"
                 history[key.hex].append((form, due, *row[:1], *row[4:]))
                 kinds[key.hex].add(kind)
+                wins[key.hex] += row[0] == 1 and row[5] < 0.5 and state != "void"
         for key, player in players.items():
             mine = sorted(history[key], key=lambda it: it[0]["races"])
-            due = sum(bool(it[2]) for it in mine), sum(it[2] == 1 and it[4] < 0.5 for it in mine)
+            due = sum(bool(it[2]) for it in mine), wins[key]
             if (player["races"], player["wins"]) != due:
                 yield f"{key} has {player}, and should have {due} races and wins"
             # A correction is an estimate if other races came between.

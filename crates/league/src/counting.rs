@@ -1,15 +1,17 @@
 //! Taking results, records of abandonment and proofs of cheating: each is verified once, and confirmed only when it is on the disk.
 
 mod book;
+mod copies;
 mod ledger;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::iter::repeat;
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
 use skidline_league_client::{RaceState, Reached, Receipt};
-use skidline_sync::{Abandonment, Bytes, LateProof, PublicKey, RaceResult, Roster};
+use skidline_sync::{Abandonment, Bytes, LateProof, PublicKey, RaceResult, Roster, Seats};
 use tokio::sync::{Mutex as Turns, Semaphore};
 
 use crate::Settings;
@@ -69,7 +71,7 @@ impl Counter {
         seat_of(&race, key).map(|seat| (race, seat))
     }
 
-    /// A race's eight results come together. They take turns, so that the first is verified and the rest need not be.
+    /// A race's eight results come together. They take turns, so that only those with a new signature are verified.
     pub async fn take_result(
         &self,
         id: &str,
@@ -78,12 +80,18 @@ impl Counter {
     ) -> Result<Receipt, Refusal> {
         let (desk, identity) = (self.desk(id), result.id());
         let (race, _) = self.seat_in(id, by).await?;
-        if race.has_filed(identity) {
+        let signers = copies::signers(&result);
+        let has_it_all = |race: &Race| {
+            let kept = race.folio.iter().flat_map(|it| &it.signers).chain(repeat(&Seats::NONE));
+            race.has_filed(identity)
+                && signers.iter().zip(kept).all(|(&its, &kept)| (its - kept).is_empty())
+        };
+        if has_it_all(&race) {
             return Ok(receipt(&race, identity));
         }
         // What is on the desk now was filed since that look, so it is no older than this request.
         let mut filed = desk.lock().await;
-        if let Some(race) = filed.as_ref().filter(|it| it.has_filed(identity)) {
+        if let Some(race) = filed.as_ref().filter(|it| has_it_all(it)) {
             return Ok(receipt(race, identity));
         }
         let paper = self.verify(&race, move |roster| verdict::of_result(&result, roster)).await?;

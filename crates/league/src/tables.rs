@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use skidline_league_client::{Call, Folio, LinkKind, RaceState};
-use skidline_sync::{Bytes, Life, PublicKey};
+use skidline_sync::{Bytes, Life, PublicKey, Seats};
 
 use crate::counting::Gist;
 use crate::database::{Table, json};
@@ -129,6 +129,9 @@ pub struct Stamp {
     #[serde(flatten)]
     pub folio: Folio,
     pub result: Option<Bytes<32>>,
+    /// Whose signatures are kept of that result's statement, and then of each ruling.
+    #[serde(default)]
+    pub signers: Vec<Seats>,
 }
 
 impl Race {

@@ -11,10 +11,11 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use skidline_league_client::{RaceState, paper_id, unix_ms};
-use skidline_sync::{PublicKey, Seats};
+use skidline_league_client::{Folio, RaceState, paper_id, unix_ms};
+use skidline_sync::{PublicKey, RaceResult, Seats};
 
 use super::book::Book;
+use super::copies;
 use super::verdict::{Gist, blame, cheaters, judge};
 use crate::database::{Database, Transaction, json, list};
 use crate::metrics::Metrics;
@@ -22,7 +23,7 @@ use crate::rating::{Change, Form, Note, rate};
 use crate::refusal::Refusal;
 use crate::tables::{Handout, Name, Paper, Placing, Player, Race, Stamp, face};
 
-/// Liars who hold a quorum could sign any number.
+/// Liars who hold a quorum could sign any number. Beyond these, one is kept only if it has news.
 const MOST_RESULTS: usize = 3;
 /// Of one seat, which can sign any number. An honest one writes another only if the race went further.
 const MOST_RECORDS: usize = 4;
@@ -110,17 +111,18 @@ pub async fn file(
     let mut players = lock_players(&mut transaction, keys, lock).await?;
     cases.retain(|_, it| !it.is_to_rate || it.keys.iter().all(|key| players.contains_key(key)));
     let handouts = handouts(&mut transaction, &cases).await?;
+    let latest = latest_races(&mut transaction, &cases).await?;
 
     let old_names = BTreeMap::from_iter(players.values().map(|it| (it.key, it.name.clone())));
     let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
-    let is_to_save = |it: &Case| it.is_to_rate || it.is_to_stamp;
+    let is_to_save = |it: &Case| it.is_to_rate || it.is_to_stamp || !it.new_slots.is_empty();
     let folio = match cases.values().any(is_to_save) {
         true => Some(book.turn(&mut transaction).await?),
         false => transaction.vouch().await.map(|()| None)?,
     };
     for case in cases.values_mut().filter(|it| is_to_save(it)) {
         if case.is_to_rate {
-            match case.rate(&mut players, &handouts, now) {
+            match case.rate(&mut players, (&handouts, &latest), now) {
                 Ok(rated) => placings.extend(rated),
                 Err(fault) => {
                     case.fault = Some(fault);
@@ -128,8 +130,8 @@ pub async fn file(
                 }
             }
         }
+        case.stamp(folio);
         papers.extend(case.papers.drain(..).filter(|it| case.new_slots.contains(&it.slot)));
-        case.race.folio = folio.map(|folio| Stamp { folio, result: case.race.result });
         races.push(case.race.clone());
     }
     let rated = BTreeSet::from_iter(placings.iter().map(|it| it.key));
@@ -191,12 +193,8 @@ async fn open(
         };
         cases.insert(case.race.id.clone(), case);
     }
-    // Nearly every race is either new, or has just this result already.
     let needs_its_past = |filing: &&Filing| {
-        cases.get(&filing.race).is_some_and(|case| {
-            case.race.state != RaceState::Open
-                && !matches!(&filing.motion, Motion::Take(it) if case.is_counted(it))
-        })
+        cases.get(&filing.race).is_some_and(|it| it.race.state != RaceState::Open)
     };
     let known = Vec::from_iter(filings.iter().filter(needs_its_past).map(|it| &it.race));
     if !known.is_empty() {
@@ -239,6 +237,24 @@ async fn handouts(
     transaction.select("SELECT * FROM handouts WHERE race IN LIST($1)", [list(races)]).await
 }
 
+/// For the players who have been rated in a race newer than one of these, the newest. That has given them their name.
+async fn latest_races(
+    transaction: &mut Transaction,
+    cases: &BTreeMap<String, Case>,
+) -> Result<BTreeMap<PublicKey, String>> {
+    #[derive(Deserialize)]
+    struct Latest {
+        key: PublicKey,
+        race: String,
+    }
+    let new = cases.values().filter(|it| it.is_to_rate && it.placings.is_empty());
+    let Some(oldest) = new.clone().next() else { return Ok(BTreeMap::new()) };
+    let sql = "SELECT key, MAX(race) AS race FROM placings WHERE key IN LIST($1) AND race > $2 GROUP BY key";
+    let parameters = [list(new.flat_map(|it| &it.keys)), oldest.race.id.as_str().into()];
+    let latest = transaction.select::<Latest>(sql, parameters).await?;
+    Ok(latest.into_iter().map(|it| (it.key, it.race)).collect())
+}
+
 /// Only a row can be locked, so new players get theirs first.
 async fn lock_players(
     transaction: &mut Transaction,
@@ -274,10 +290,11 @@ impl Case {
         let mut paper = paper.clone();
         match &paper.gist {
             Gist::Result(..) => {
-                let results = self.papers.iter().filter(|it| matches!(it.gist, Gist::Result(..)));
-                if self.is_counted(&paper) || results.clone().any(|it| it.slot == paper.slot) {
-                    return Ok(());
-                } else if results.count() >= MOST_RESULTS {
+                if let Some(at) = self.papers.iter().position(|it| it.slot == paper.slot) {
+                    return self.merge(at, &paper).or(Err(Refusal::Unavailable));
+                } else if self.results().count() >= MOST_RESULTS
+                    && !self.has_news(&paper).or(Err(Refusal::Unavailable))?
+                {
                     return Err(Refusal::Enough("results of this race"));
                 }
             }
@@ -306,6 +323,49 @@ impl Case {
         }
         self.add(paper, now, hearing_ms);
         Ok(())
+    }
+
+    fn results(&self) -> impl Iterator<Item = &Paper> {
+        self.papers.iter().filter(|it| matches!(it.gist, Gist::Result(..)))
+    }
+
+    /// The result that is kept `at` has come again, perhaps with other signatures.
+    fn merge(&mut self, at: usize, again: &Paper) -> Result<()> {
+        let mut kept = RaceResult::from_json(&self.papers[at].file)?;
+        if copies::merge(&mut kept, RaceResult::from_json(&again.file)?) {
+            self.papers[at].file = kept.to_json();
+            self.new_slots.insert(again.slot.clone());
+            if self.race.state == RaceState::Conflict {
+                (self.is_to_rate, self.is_to_judge) = (true, true);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether one more result has a new signer, as a true one among false ones does, or changes the verdict.
+    /// Neither can go on for long, since a verdict only ever has more liars and fewer fixed places.
+    fn has_news(&self, result: &Paper) -> Result<bool> {
+        let said = |results: &[Paper]| {
+            let mut signers = Seats::NONE;
+            for result in results {
+                signers = signers | RaceResult::from_json(&result.file)?.signers();
+            }
+            let (state, fates, _) = judge(&self.race, results, Seats::first(self.keys.len()))?;
+            anyhow::Ok((signers, state, fates, cheaters(results)))
+        };
+        let all = Vec::from_iter([result].into_iter().chain(self.results()).cloned());
+        Ok(said(&all)? != said(&all[1..])?)
+    }
+
+    /// More signatures leave the folio as it is, so that every copy of a result has the same receipt.
+    fn stamp(&mut self, turned: Option<Folio>) {
+        let result = self.race.result;
+        let counted = self.results().find(|it| it.slot.parse().ok() == result);
+        let counted = counted.and_then(|it| RaceResult::from_json(&it.file).ok());
+        let signers = counted.as_ref().map(copies::signers).unwrap_or_default();
+        let last = self.race.folio.take().filter(|_| !self.is_to_rate && !self.is_to_stamp);
+        self.race.folio =
+            last.map(|it| it.folio).or(turned).map(|folio| Stamp { folio, result, signers });
     }
 
     /// The record that is kept `at` has come again. That may lack its inputs, or be from before records had an identity.
@@ -354,7 +414,7 @@ impl Case {
     fn rate(
         &mut self,
         players: &mut BTreeMap<PublicKey, Player>,
-        handouts: &[Handout],
+        (handouts, latest): (&[Handout], &BTreeMap<PublicKey, String>),
         now: i64,
     ) -> Result<Vec<Placing>> {
         let keys = &self.keys;
@@ -369,7 +429,7 @@ impl Case {
             Some(fates) => (self.race.state, fates, self.race.result),
             None => judge(&self.race, &self.papers, Seats::first(keys.len()))?,
         };
-        blame(&mut fates, &self.papers);
+        blame(&mut fates, cheaters(&self.papers));
         // An earlier release may have rated it, by another rule.
         let is_as_it_was = rated_by
             .is_some_and(|was| was.iter().zip(&fates).all(|(was, is)| was.order() == is.order()));
@@ -387,12 +447,14 @@ impl Case {
                 None => change,
             };
             let mut player = players.get(&key).context("a player has gone")?.clone();
-            let before = forms[seat];
+            let (mut before, undone) = (forms[seat], player.form.undone);
             player.form = player.form.bounded();
             match earlier(&key) {
                 Some(earlier) => player.form.amend(&before, &earlier.change, &change),
                 None => player.form.apply(&change),
             }
+            // Its own undoing is not one of the races since.
+            before.undone += player.form.undone - undone;
             player.score = player.form.score();
             let is_new_note = earlier(&key).is_none_or(|it| it.note != note);
             let was_told = || handouts.iter().any(|it| it.race == self.race.id && it.key == key);
@@ -405,7 +467,9 @@ impl Case {
                 _ => 0,
             });
             if self.placings.is_empty() {
-                player.name.clone_from(&self.race.names[seat]);
+                if latest.get(&key).is_none_or(|it| *it < self.race.id) {
+                    player.name.clone_from(&self.race.names[seat]);
+                }
                 player.met.extend(keys.iter().filter(|&&it| it != key).map(face));
                 player.met.drain(..player.met.len().saturating_sub(RIVALS_KEPT));
             }
@@ -415,7 +479,8 @@ impl Case {
                 note,
                 before,
                 change,
-                fate: (fate.team.is_some() || fate.pairs.is_some()).then_some(fate),
+                fate: (fate.team.is_some() || fate.pairs.is_some() || fate.is_cut_short)
+                    .then_some(fate),
                 at: now,
             });
             rated.push((key, player));

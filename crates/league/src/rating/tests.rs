@@ -154,3 +154,12 @@ fn teams_are_rated_against_those_that_their_best_is_known_to_have_beaten() {
     assert!(gains[0] > 0.0 && gains[3] == gains[0], "{gains:?}");
     assert!(gains[1] < 0.0 && [2, 4, 5].iter().all(|&it| gains[it] == gains[1]), "{gains:?}");
 }
+
+/// Its first race was closed unrated, and has its result once the player is settled.
+#[test]
+fn a_late_result_takes_no_uncertainty_below_that_of_a_settled_player() {
+    let mut form = Form { uncertainty: skill::SETTLED, races: 6, ..Form::default() };
+    let late = Change { place: Some(4), uncertainty: -4.0, ..Change::default() };
+    form.amend(&Form::default(), &Change::default(), &late);
+    assert_eq!(form.uncertainty, skill::SETTLED);
+}

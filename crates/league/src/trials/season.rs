@@ -48,6 +48,8 @@ enum Rule {
     League,
     /// They don't count.
     Ignore,
+    /// As they stood, and a void wins its leader as much as a finish.
+    FullVoids,
 }
 
 /// Who pulls the plug with the quitter.
@@ -59,6 +61,8 @@ enum With {
     NobodyInADuel,
     /// Three friends, who get into every one of its races.
     Friends,
+    /// Of eight seats. A throwaway key in a ninth voids the race when it is told to.
+    ACheater,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -81,7 +85,7 @@ pub fn run(arguments: &Arguments) -> bool {
     );
     say!("|---|---|--:|--:|--:|--:|--:|--:|");
     let mut is_sound = true;
-    for with in [With::Nobody, With::NobodyInADuel, With::Friends] {
+    for with in [With::Nobody, With::NobodyInADuel, With::Friends, With::ACheater] {
         let whens = [When::Losing, When::BarelyAhead, When::Spun, When::SpunWhileLeading];
         let (base, seasons) = std::thread::scope(|scope| {
             let seasons =
@@ -101,8 +105,12 @@ pub fn run(arguments: &Arguments) -> bool {
             say!(
                 "| {with:?} | {when:?} | {quit:.1} | {quitter:+.1} | {friends} | {met:.1} | {honest:+.1} | {among:+.1} |"
             );
-            // L21: only those who can deny a result can lock in a lead.
-            let is_excused = with != With::Nobody && *when != When::Losing;
+            // L21: those who can deny a result can lock in a lead. L316: a void can forestall a defeat that no standings show yet.
+            let is_excused = match with {
+                With::Nobody => false,
+                With::NobodyInADuel | With::Friends => *when != When::Losing,
+                With::ACheater => matches!(when, When::Spun | When::SpunWhileLeading),
+            };
             is_sound &= (quitter <= CHANCE || is_excused) && honest.min(among) >= -A_FEW;
         }
     }
@@ -237,7 +245,10 @@ impl Season {
                 [last].into_iter().chain(fates(CHECKPOINTS).skip(1)).collect()
             }
             (Some(_), Rule::Ignore) => return true,
-            (Some(at), Rule::League) => fates(at).collect(),
+            (Some(at), Rule::League) if with == With::ACheater => {
+                fates(at).map(|it| Fate { is_cut_short: true, ..it }).collect()
+            }
+            (Some(at), Rule::League | Rule::FullVoids) => fates(at).collect(),
         };
         table
             .iter()

@@ -205,9 +205,9 @@ async fn a_record_of_a_finish_is_rated_with_its_draws_and_teams() {
     for (stayers, tied, teams, cheater, places, moves) in [
         (4, "12", vec![], None, "1114", "+++-"),
         (4, "", vec![0, 1, 1, 0], None, "1234", "+--+"),
-        // A cheater shares in neither.
-        (4, "12", vec![], Some(0), "4113", "-++-"),
-        (4, "", vec![0, 0, 1, 1], Some(0), "4123", "-+"),
+        // A proof that voided nothing only fines.
+        (4, "12", vec![], Some(0), "1114", "-++-"),
+        (4, "", vec![0, 0, 1, 1], Some(0), "1234", "-+--"),
         // They are those of the start, however few are left.
         (1, "", vec![0, 1, 1, 0], None, "1234", "+--+"),
     ] {
@@ -625,7 +625,7 @@ async fn a_team_race_that_is_abandoned_or_void_is_rated_by_its_teams() {
         let standings = field.standings(&race).await;
         assert_eq!(
             (&*field.moves(&race).await, standings[0].rating),
-            ("+-+-", standings[2].rating)
+            (if is_void { "=-=-" } else { "+-+-" }, standings[2].rating)
         );
     }
 }

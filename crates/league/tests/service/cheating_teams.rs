@@ -37,5 +37,5 @@ async fn nobody_gains_when_one_of_a_losing_team_cheats() {
 async fn a_cheater_shares_in_no_win() {
     let field = Field::open("--seats 4").await;
     let moved = change(&field, &[0, 0, 1, 1], "0123", Some(1)).await;
-    assert!(moved[0] > 0.0 && moved[1] < 0.0, "{moved:.2?}");
+    assert!(moved[0] == 0.0 && moved[1] < 0.0, "{moved:.2?}");
 }

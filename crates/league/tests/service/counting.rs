@@ -118,7 +118,7 @@ async fn a_void_penalises_the_cheater_and_erases_nobodys_defeat() {
     let result =
         notary.end(Outcome::Void { cheater }, Tally { standings, ..Tally::default() }, Some(proof));
     let receipt = field.copies[0].hand_in_result(&race.keys[0], race.id(), &result).await.unwrap();
-    assert_eq!((receipt.state, &*field.moves(&race).await), (RaceState::Void, "++++----"));
+    assert_eq!((receipt.state, &*field.moves(&race).await), (RaceState::Void, "====----"));
     let standings = field.standings(&race).await;
     assert!(standings.iter().map(|it| it.fine > 0.0).eq((0..8).map(|seat| seat == 7)));
     assert_eq!(

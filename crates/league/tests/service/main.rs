@@ -15,3 +15,4 @@ mod queue;
 mod requests;
 mod slow;
 mod upgrade;
+mod verdicts;

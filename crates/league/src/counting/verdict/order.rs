@@ -5,7 +5,6 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use skidline_sync::{Seat, Seats};
 
-use super::CHEATED;
 use crate::rating::{Fate, Note, Pairs};
 
 /// What a log has recorded of the seats that it removed after the line.
@@ -49,34 +48,49 @@ pub fn as_it_stood(
     };
     // Nothing has checked a void's standings, so a seat may be in them any number of times.
     let at = |seat| ranking.iter().position(|&it| it == seat);
-    let is_ahead =
-        |one, other| match tier(one).cmp(&tier(other)).then(finishers.compare(one, other)) {
-            Ordering::Equal => at(one).zip(at(other)).is_some_and(|(one, other)| one < other),
-            by_log => by_log.is_lt(),
-        };
-    let pairs = |seat| Pairs {
-        ahead: showed_up.filter(|it| is_ahead(it, seat)),
-        behind: showed_up.filter(|it| is_ahead(seat, it)),
+    let compare = |one, other| match tier(one).cmp(&tier(other)).then(finishers.compare(one, other))
+    {
+        Ordering::Equal => Some(at(one)?.cmp(&at(other)?)),
+        by_log => Some(by_log),
     };
-    let rivals = |seat| pairs(seat).ahead | pairs(seat).behind;
-    let is_whole = showed_up.iter().all(|it| rivals(it) == showed_up.without(it));
-    let is_rated = is_whole || !(finishers.seats & showed_up).is_empty();
+    let is_whole =
+        showed_up.iter().all(|a| showed_up.without(a).iter().all(|b| compare(a, b).is_some()));
+    if is_whole || !(finishers.seats & showed_up).is_empty() {
+        by_pairs(seats, showed_up, cheaters, compare)
+    } else {
+        seats.iter().map(|it| unplaced(it, showed_up, cheaters)).collect()
+    }
+}
+
+/// `compare` says how the place of one seat compares with another's, if that is known.
+pub fn by_pairs(
+    seats: Seats,
+    showed_up: Seats,
+    cheaters: Seats,
+    compare: impl Fn(Seat, Seat) -> Option<Ordering>,
+) -> Vec<Fate> {
+    let rivals = |seat| showed_up.without(seat).filter(|it| compare(it, seat).is_some());
+    let pairs = |seat| Pairs {
+        ahead: rivals(seat).filter(|it| compare(it, seat) == Some(Ordering::Less)),
+        behind: rivals(seat).filter(|it| compare(it, seat) == Some(Ordering::Greater)),
+    };
     let place = |seat| pairs(seat).ahead.len() as u8 + 1;
     let fate = |seat| {
-        let plain = match (cheaters.contains(seat), showed_up.contains(seat)) {
-            (true, _) => CHEATED,
-            (false, true) => Fate::default(),
-            (false, false) => Fate { note: Note::NoShow, ..Fate::default() },
-        };
-        if !is_rated || !showed_up.contains(seat) || (!is_whole && rivals(seat).is_empty()) {
+        let plain = unplaced(seat, showed_up, cheaters);
+        if !showed_up.contains(seat) || showed_up.len() > 1 && rivals(seat).is_empty() {
             return plain;
         }
-        let by_places = Pairs {
-            ahead: showed_up.filter(|it| place(it) < place(seat)),
-            behind: showed_up.without(seat).filter(|it| place(it) > place(seat)),
-        };
-        let places_say_it = pairs(seat) == by_places && rivals(seat) == showed_up.without(seat);
+        let says_it = |it| compare(seat, it) == Some(place(seat).cmp(&place(it)));
+        let places_say_it = showed_up.without(seat).iter().all(says_it);
         Fate { place: Some(place(seat)), pairs: (!places_say_it).then(|| pairs(seat)), ..plain }
     };
     seats.iter().map(fate).collect()
+}
+
+fn unplaced(seat: Seat, showed_up: Seats, cheaters: Seats) -> Fate {
+    match (cheaters.contains(seat), showed_up.contains(seat)) {
+        (true, _) => Fate { blame: 1.0, note: Note::Cheated, goes_alone: true, ..Fate::default() },
+        (false, true) => Fate::default(),
+        (false, false) => Fate { note: Note::NoShow, ..Fate::default() },
+    }
 }

@@ -32,6 +32,9 @@ fn meaning(race: &RacePage, papers: &[KeptPaper]) -> String {
     let placed = race.placings.iter().filter(|it| it.place.is_some());
     let rated = match placed.map(|it| it.is_partial).max() {
         None => "Nobody is rated, since its papers don't prove enough.",
+        Some(true) if race.state == RaceState::Void => {
+            "It is rated only as far as that gains the cheater's friends nothing."
+        }
         Some(true) => "Only the pairs of players whose order its papers prove are rated.",
         Some(false) if race.state == RaceState::Conflict => "What both have in common is rated.",
         Some(false) => "It is rated as it last stood.",
@@ -93,7 +96,7 @@ fn seats(race: &RacePage, papers: &[KeptPaper]) -> Markup {
             } }
         }
         @if race.placings.iter().any(|it| it.is_partial && it.place.is_some()) {
-            p.faint { "* At best: its order with some rivals is not known." }
+            p.faint { "* At best: its order with some rivals is not known, or a cheater cut the race short." }
         }
     }
 }

@@ -23,8 +23,22 @@ fn it_would_if_abandoned_races_did_not_count() {
     assert!(gains(Rule::Ignore, With::Friends, When::Losing).0 > A_FEW);
 }
 
+#[test]
+fn a_friends_void_locks_in_no_lead_as_it_would_if_it_counted_in_full() {
+    let [now, in_full] =
+        [Rule::League, Rule::FullVoids].map(|it| gains(it, With::ACheater, When::BarelyAhead).0);
+    assert!(now < 0.0 && in_full > CHANCE, "{now} {in_full}");
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue L316")]
+    fn a_friends_void_forestalls_no_defeat() {
+        let gain = gains(Rule::League, With::ACheater, When::Spun).0;
+        assert!(gain <= CHANCE, "known issue L316: it gains {gain} places in a hundred");
+    }
 
     /// It goes by the least of the gains, so that a fix of any one case shows.
     #[test]

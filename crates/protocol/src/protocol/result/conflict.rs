@@ -4,7 +4,7 @@
 //! sides. Only two signatures by one life prove a lie.
 
 use super::{InvalidResult, RaceResult};
-use crate::{Roster, Seat, Seats};
+use crate::{Life, Roster, Seat, Seats};
 
 /// Who lied, when two valid results differ. It may be nobody that can be proved to have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,15 +23,27 @@ impl RaceResult {
         roster: &Roster,
     ) -> Result<Option<Conflict>, InvalidResult> {
         let (ours, theirs) = (self.verify(roster)?, other.verify(roster)?);
+        let both = self.signed_both(other, [&ours.lives, &theirs.lives], roster);
+        Ok((self.statement != other.statement).then_some(both))
+    }
+
+    /// The same for two that are known to verify and to differ, whose statements name these lives.
+    #[doc(hidden)]
+    pub fn signed_both(
+        &self,
+        other: &Self,
+        [ours, theirs]: [&[Option<Life>]; 2],
+        roster: &Roster,
+    ) -> Conflict {
         // An honest process endorses once, and only a statement that names its own life.
-        let is_one_life = |seat: Seat| ours.lives[seat.index()] == theirs.lives[seat.index()];
+        let is_one_life = |seat: Seat| ours.get(seat.index()) == theirs.get(seat.index());
         let endorsed_twice = (self.signers() & other.signers()).filter(is_one_life);
 
         // The rulings before a vote admit one life for each seat, and before the start only the roster can.
         let voted_twice = self.fork(other).map_or(Seats::NONE, |(height, signers)| {
             signers.filter(|seat| height > 0 || roster.first_life(seat).is_some())
         });
-        Ok((self.statement != other.statement).then_some(Conflict { voted_twice, endorsed_twice }))
+        Conflict { voted_twice, endorsed_twice }
     }
 
     /// Where the two logs part, if that is within one round: the height, and who signed on both sides.

@@ -1,0 +1,26 @@
+//! The seats' files of one result differ in whose signatures they carry. Each of those may convict the signer of a second result.
+
+use skidline_sync::{RaceResult, Seat, Seats, Signature};
+
+/// Who has signed the statement, and then each ruling.
+pub fn signers(result: &RaceResult) -> Vec<Seats> {
+    [result.signers()].into_iter().chain(result.log.iter().map(|it| it.signers())).collect()
+}
+
+/// Gives `kept` the signatures that only `copy` has, and says whether there were any. Both have verified.
+pub fn merge(kept: &mut RaceResult, copy: RaceResult) -> bool {
+    let before = signers(kept);
+    let add = |all: &mut Vec<(Seat, Signature)>, more: Vec<_>| {
+        all.extend(more);
+        all.sort_by_key(|it| it.0);
+        all.dedup_by_key(|it| it.0);
+    };
+    add(&mut kept.signatures, copy.signatures);
+    // A vote is bound to its round, and to the rulings before it.
+    let shared =
+        kept.log.iter_mut().zip(copy.log).take_while(|(a, b)| a.body.ballot == b.body.ballot);
+    shared
+        .filter(|(a, b)| a.body == b.body)
+        .for_each(|(a, b)| add(&mut a.signatures, b.signatures));
+    signers(kept) != before
+}
