@@ -3,18 +3,23 @@
 use std::time::Duration;
 
 use super::Facts;
+use super::ending::is_deserted;
 use crate::{Abandonment, Account, Ending, Frame};
 
 /// The record that is due: when the race ends for want of a quorum, or as soon as its player has left
 /// while it is held up. A leaver may stay on for the others, and its game should not wait for that.
 ///
 /// One that the log removes after the line has one too. It proves its place, should the rest hand in nothing.
+/// So have the last to leave, if the log has put a seat last. Or no paper would show that defeat.
 pub fn due(facts: &Facts, ending: Option<&Ending>) -> Option<Abandonment> {
     let left = facts.finish.leaving_since().is_some();
     let is_due = match ending {
         Some(Ending::Left | Ending::Removed(_))
             if facts.lineup().finishers().contains(facts.me) =>
         {
+            true
+        }
+        Some(Ending::Left) if is_deserted(facts) && !facts.lineup().last_places().is_empty() => {
             true
         }
         Some(Ending::NoQuorum(_)) => true,
