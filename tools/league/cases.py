@@ -14,7 +14,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from contextlib import closing
+from contextlib import closing, suppress
 
 import psycopg2
 from aiohttp import web
@@ -198,6 +198,19 @@ async def backup_of_postgres(rig):
     await backup_and_restore(rig, "PostgreSQL")
 
 
+@case
+async def backups_again(rig):
+    """The documented commands work a second time, and destroy nothing. With no database named, there is no dump."""
+    (await rig.copy()).kill()
+    for title in ["Back up SQLite", "Restore SQLite"] * 2:
+        await as_documented(rig, title, {})
+    assert len(list(rig.work.glob("*/league.sqlite"))) == 5
+    elsewhere = dict(PGHOST="127.0.0.1", PGPORT=str(Postgres(rig).port), PGUSER="postgres", SKIDLINE_DATABASE="")
+    with suppress(AssertionError):
+        await as_documented(rig, "Back up PostgreSQL", elsewhere)
+    assert not (rig.work / "league.dump").exists(), "another database's dump is taken for the league's"
+
+
 async def restore_a_race_under_way(rig, kind):
     pg = kind == "PostgreSQL" and Postgres(rig)
     env = {"SKIDLINE_DATABASE": pg.url()} if pg else {}
@@ -365,6 +378,48 @@ async def standby_down(rig):
     await until(has_replaced_many, "it stops trying", 300)
     standby.start()
     await until(lambda: is_healthy(copy), "it does not serve again")
+
+
+@case
+async def lagging_replica(rig):
+    """The database goes back by a moment under a running copy. No request is good twice, and no silent quorum is rated."""
+    primary = Postgres(rig)
+    line = await Line(primary.port).open()
+    copy = await rig.copy("--seats", 4, "--seconds", 3600, "--hearing", 0, "--database", primary.url(line.port))
+    race = await copy.race(keys(4))
+    await insist(copy, race, race.start().record(3, [], race.start().certificate(120, [3, 0, 1, 2])))
+    replica = await asyncio.to_thread(Postgres, rig, "-c primary_conninfo=", primary)
+    assert await asyncio.to_thread(replica.run, "pg_ctl", "promote") == 0
+    await insist(copy, race, race.start().finish(ORDER[:4]))
+    leave = "DELETE", "/v1/queue", b"", copy.credentials(Key(), "DELETE", "/v1/queue", b"")
+    await copy.send(*leave)
+    line.to = replica.port
+    line.reset()
+    while (status := (await copy.send(*leave))[0]) in (None, 503):
+        await asyncio.sleep(0.2)
+    replica.select(f"UPDATE races SET due = {int(time.time() * 1000) + 1000}")
+    assert await copy.until(race, "abandoned", 90)
+    places = [it["place"] for it in await copy.placings(race)]
+    assert (status, places) == (401, [None] * 4), (status, places)
+
+
+@case
+async def dead_proxy(rig):
+    """Only a balancer's checks reach the league, for longer than a hearing. That time is no evidence against anyone."""
+    copy = await rig.copy("--seats", 4, "--seconds", 1, "--hearing", 36)
+    quit, heard = [await copy.race(keys(4)) for _ in range(2)]
+    for race, seat in [*((heard, it) for it in heard.seats), (quit, 3)]:
+        await insist(copy, race, race.start().record(seat, [], race.start().certificate(120, [3, 0, 1, 2])))
+    for _ in range(40):
+        await asyncio.gather(is_healthy(copy), asyncio.sleep(1))
+
+    async def rated():
+        return re.findall(r'state="abandoned"} (\d+)', (await copy.get("/metrics"))[1])
+
+    await until(rated, "a race whose every seat has been heard is not rated")
+    assert await rated() == ["1"], "a hearing has ended while nobody could be heard"
+    assert await copy.until(quit, "abandoned", 90)
+    assert not any(it["place"] for it in await copy.placings(quit)), "it goes by the quitter's record"
 
 
 @case
@@ -537,7 +592,8 @@ async def upgrade_beside_a_filing(rig):
     added |= dict(league="up_at up_since down_until")
     for table, columns in added.items():
         pg.select("; ".join(f"ALTER TABLE {table} DROP COLUMN IF EXISTS {it}" for it in columns.split()))
-    pg.select("DROP TABLE IF EXISTS handouts, names, books; DELETE FROM _sqlx_migrations WHERE version > 1")
+    pg.select("DROP TABLE IF EXISTS handouts, names, books, lives, lost_results")
+    pg.select("DELETE FROM _sqlx_migrations WHERE version > 1")
     with closing(psycopg2.connect(pg.url())) as filing:
         filing.cursor().execute("SELECT * FROM races FOR UPDATE")
         copy.spawn()
@@ -599,14 +655,15 @@ async def silent_database(rig):
 
 @case
 async def paused_matcher(rig):
-    """A copy that is paused soon loses its locks, so the others go on making races."""
+    """A copy is paused as it reads the queue, and the others go on making races."""
     pg, tickets = Postgres(rig), 10000
-    paused = await rig.copy("--rate", 100000, "--database", pg.url())
+    # On its Unix socket the server has no limit on a write that is not read.
+    paused = await rig.copy("--rate", 100000, "--database", f"{pg.url()}?host={pg.data}")
     # A queue of players whose builds keep them waiting, each with eight races behind it and an address of ordinary length.
     met = json.dumps(["0123abcd"] * 56, separators=(",", ":"))
     pg.select(f"""INSERT INTO tickets SELECT lpad(to_hex(n), 64, '0'), '{"0" * 16}', 'Ann', '["' || n || '",{PROTOCOL}]', '{{}}',
                   repeat('a', 150), 25, '{met}', 0, 9e15 FROM generate_series(1, {tickets}) AS n""")
-    holder = "SELECT state, wait_event FROM pg_stat_activity JOIN pg_locks USING (pid) WHERE locktype = 'advisory' AND objid = x'69640001'::int"
+    holder = "SELECT state, wait_event FROM pg_stat_activity WHERE wait_event = 'ClientWrite'"
     for tries in range(1, 201):
         await asyncio.sleep(0.05 + tries * 0.0137 % 0.2)
         paused.process.send_signal(signal.SIGSTOP)
@@ -619,7 +676,7 @@ async def paused_matcher(rig):
     other, began = await rig.copy("--rate", 100000, "--database", pg.url()), time.time()
     calls = await asyncio.gather(*(other.queue(key, patience=60) for key in keys(8)))
     print(
-        f"pause {tries}, after {time.time() - began:.0f} s: the lock's holder {pg.select(holder)}, called {sum(map(bool, calls))} of 8"
+        f"pause {tries}, after {time.time() - began:.0f} s: the reader {pg.select(holder)}, called {sum(map(bool, calls))} of 8"
     )
     print("health of the other copy:", (await other.get("/health"))[0])
     assert all(calls)

@@ -18,7 +18,7 @@ pub async fn run(league: Arc<League>) -> Infallible {
     tokio::select! {
         never = every(100, league, "matching", || queue::make_races(league)) => never,
         // By itself too, so that a long round of hearings leaves no gap.
-        never = every(1000, league, "uptime", || async { uptime::note(&league.database, league.began).await.map(drop) }) => never,
+        never = every(1000, league, "uptime", || async { note_uptime(league).await.map(drop) }) => never,
         never = every(1000, league, "hearings", || close_hearings(league)) => never,
         never = every(2000, league, "sweeping", || sweep(league)) => never,
         never = every(2000, league, "naming", || list_names(league, &last_named)) => never,
@@ -37,9 +37,12 @@ async fn every<F: Future<Output = Result<()>>>(
     }
 }
 
+async fn note_uptime(league: &League) -> Result<uptime::Uptime> {
+    uptime::note(&league.database, &league.door, league.settings.hearing_ms()).await
+}
+
 async fn close_hearings(league: &League) -> Result<()> {
-    let uptime = uptime::note(&league.database, league.began).await?;
-    league.counter.close_hearings(&league.database, &uptime).await
+    league.counter.close_hearings(&league.database, note_uptime(league).await?).await
 }
 
 /// A bounded amount at a time, so that it catches up after an outage too.
@@ -52,8 +55,12 @@ async fn sweep(league: &League) -> Result<()> {
     turn.run(sql, [(now - http::NONCES_KEPT_MS).into()]).await?;
     let sql = "DELETE FROM calls WHERE race < $1";
     turn.run(sql, [Race::id_at(now - 2 * queue::CALL_KEPT_MS).into()]).await?;
-    let sql = "DELETE FROM handouts WHERE race IN (SELECT race FROM handouts WHERE race < $1 ORDER BY race LIMIT 20000)";
-    turn.run(sql, [Race::id_at(now - queue::HANDOUT_KEPT_MS).into()]).await?;
+    for table in ["handouts", "lives"] {
+        let sql = format!(
+            "DELETE FROM {table} WHERE race IN (SELECT race FROM {table} WHERE race < $1 ORDER BY race LIMIT 20000)"
+        );
+        turn.run(&sql, [Race::id_at(now - queue::HANDOUT_KEPT_MS).into()]).await?;
+    }
     let sql = "DELETE FROM tickets WHERE expires < $1
                AND key IN (SELECT key FROM tickets WHERE expires < $1 FOR UPDATE SKIP LOCKED)";
     turn.run(sql, [now.into()]).await?;

@@ -10,7 +10,7 @@ use std::iter::repeat;
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
-use skidline_league_client::{RaceState, Reached, Receipt};
+use skidline_league_client::{RaceState, Reached, Receipt, unix_ms};
 use skidline_sync::{Abandonment, Bytes, LateProof, PublicKey, RaceResult, Roster, Seats};
 use tokio::sync::{Mutex as Turns, Semaphore};
 
@@ -36,7 +36,6 @@ pub struct Counter {
     books: Batcher<Vec<Bytes<8>>, Reached>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
     verifiers: Arc<Semaphore>,
-    hearing_ms: i64,
     metrics: Metrics,
 }
 
@@ -44,7 +43,7 @@ impl Counter {
     pub fn new(settings: &Settings, database: &Database, metrics: &Metrics) -> Counter {
         let lookups = Lane { name: "lookups", pace_ms: 5, most: 1000 };
         let filings = Lane { name: "filings", pace_ms: 10, most: 400 };
-        let (hearing_ms, its) = (i64::from(settings.hearing) * 1000, metrics.clone());
+        let (hearing_ms, its) = (settings.hearing_ms(), metrics.clone());
         let (books, book) =
             (Lane { name: "books", pace_ms: 50, most: 5000 }, book::Book::default());
         let file = move |database, filings| {
@@ -60,7 +59,6 @@ impl Counter {
             verifiers: Arc::new(Semaphore::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
             )),
-            hearing_ms,
             metrics: metrics.clone(),
         }
     }
@@ -141,17 +139,14 @@ impl Counter {
     pub async fn close_hearings(
         self: &Arc<Self>,
         database: &Database,
-        uptime: &Uptime,
+        uptime: Uptime,
     ) -> Result<()> {
-        if uptime.up_at < uptime.up_since + self.hearing_ms {
-            return Ok(());
-        }
         let sql =
             "SELECT * FROM races WHERE state = 'reported' AND due <= $1 ORDER BY due LIMIT 500";
-        let due: Vec<Race> = database.connect().await?.select(sql, [uptime.up_at.into()]).await?;
+        let due: Vec<Race> = database.connect().await?.select(sql, [unix_ms().into()]).await?;
         let close = |race: Race| {
-            let (counter, had_an_outage) = (self.clone(), race.id < Race::id_at(uptime.down_until));
-            async move { counter.file(&race.id, Motion::Close { had_an_outage }).await }
+            let counter = self.clone();
+            async move { counter.file(&race.id, Motion::Close(uptime)).await }
         };
         // One that fails is due again later.
         tokio::task::JoinSet::from_iter(due.into_iter().map(close)).join_all().await;

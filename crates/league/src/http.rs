@@ -8,6 +8,7 @@ mod pages;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,17 +20,22 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use tokio::io::{copy, sink};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
 
 use crate::League;
 use crate::refusal::Refusal;
 pub use gate::{Gate, NONCES_KEPT_MS};
 
-/// How long a connection may be idle, or take over a request's headers.
+/// How long a connection may be idle, take over a request's headers, or take none of an answer.
 const IDLE: Duration = Duration::from_secs(30);
+/// How long the rest of a refused body is read. To close on it would reset the connection before its sender has read why.
+const LINGER: Duration = Duration::from_secs(10);
 /// An address may have as many connections as it may make requests in this many seconds.
 const CONNECTION_SECONDS: u64 = 4;
 
@@ -75,7 +81,12 @@ pub async fn serve(league: Arc<League>, listener: TcpListener) -> Infallible {
             let _place = place;
             let mut http = http1::Builder::new();
             http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(64 << 10);
-            let _the_clients_affair = http.serve_connection(TokioIo::new(stream), service).await;
+            let mut stream = TimeoutWriter::new(stream);
+            stream.set_timeout(Some(IDLE));
+            let mut stream = pin!(stream);
+            if http.serve_connection(TokioIo::new(&mut stream), service).await.is_ok() {
+                let _the_clients_affair = timeout(LINGER, copy(&mut stream, &mut sink())).await;
+            }
         });
         owners.insert(task.id(), client);
     }
@@ -99,6 +110,10 @@ async fn attend(
     let began = Instant::now();
     let route =
         request.extensions().get::<MatchedPath>().map_or("other", MatchedPath::as_str).to_owned();
+    // A balancer and a monitor ask for these, by a way of their own.
+    if !["/health", "/metrics"].contains(&&*route) {
+        league.door.knock();
+    }
     let mut response = match league.gate.pace(peer, &request) {
         Ok(client) => {
             request.extensions_mut().insert(client);

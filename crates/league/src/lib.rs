@@ -42,8 +42,7 @@ pub use settings::Settings;
 pub struct League {
     settings: Settings,
     key: SecretKey,
-    /// When this copy was started.
-    began: i64,
+    door: uptime::Door,
     database: Database,
     metrics: Metrics,
     gate: Gate,
@@ -79,7 +78,7 @@ impl League {
             counter: Arc::new(Counter::new(&settings, &database, &metrics)),
             settings,
             key,
-            began: skidline_league_client::unix_ms(),
+            door: uptime::Door::new(),
             database,
             metrics,
         })

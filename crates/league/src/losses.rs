@@ -15,7 +15,7 @@ use skidline_terminal::warn;
 use crate::League;
 use crate::counting::Gist;
 use crate::database::list;
-use crate::tables::Race;
+use crate::tables::{LostResult, Race};
 
 /// The races for which the league has signed one of `receipts`, and lacks its paper.
 pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec<String>> {
@@ -37,10 +37,14 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
     };
     let is_ours = |signed: &Signed| signed.open::<Receipt>(&league.public_key()).is_some();
     let lost = receipts.iter().filter(|(receipt, signed)| !is_kept(receipt) && is_ours(signed));
-    let lost = BTreeSet::from_iter(lost.map(|(it, _)| it.race.clone()));
+    let lost = Vec::from_iter(lost.map(|it| &it.0));
+    let results =
+        BTreeSet::from_iter(lost.iter().filter(|it| it.result.is_some()).map(|it| &it.race));
+    let results = Vec::from_iter(results.into_iter().map(|race| LostResult { race }));
+    connection.insert::<_, Value>(&results, "NOTHING").await?;
+    let lost = BTreeSet::from_iter(lost.iter().map(|it| it.race.clone()));
     if !lost.is_empty() {
-        let sql = "UPDATE races SET lost = $2 WHERE id IN LIST($1)";
-        connection.run(sql, [list(&lost), Race::LOST.into()]).await?;
+        connection.run(&mark_as_lost(), [list(&lost)]).await?;
     }
     lost.iter().for_each(|race| tell(league, "a confirmed paper", race));
     Ok(Vec::from_iter(lost))
@@ -48,12 +52,24 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
 
 /// Takes back the race of a call that the league has signed, if it lacks it.
 pub async fn recall(league: &League, call: &Call) -> Result<()> {
-    let mut connection = league.database.connect().await?;
-    let race = [Race { lost: Race::LOST, ..Race::called(call, unix_ms()) }];
-    if !connection.insert::<_, Value>(&race, "NOTHING RETURNING id").await?.is_empty() {
+    let mut transaction = league.database.begin().await?;
+    let race = [Race::called(call, unix_ms())];
+    if !transaction.insert::<_, Value>(&race, "NOTHING RETURNING id").await?.is_empty() {
+        transaction.run(&mark_as_lost(), [list([call.roster.race()])]).await?;
         tell(league, "the roster", call.roster.race());
     }
-    Ok(())
+    transaction.vouch().await?;
+    transaction.commit().await
+}
+
+/// A race whose hearing was over before the loss stays as it was heard.
+fn mark_as_lost() -> String {
+    format!(
+        "UPDATE races SET lost = CASE WHEN EXISTS (SELECT 1 FROM lost_results WHERE race = id) THEN {} ELSE {} END
+         WHERE id IN LIST($1) AND state IN ('open', 'reported')",
+        Race::RESULT_LOST,
+        Race::LOST
+    )
 }
 
 #[derive(Deserialize)]

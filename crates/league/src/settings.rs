@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
@@ -71,17 +71,21 @@ impl Settings {
         self.fewest.unwrap_or(self.seats.min(4))
     }
 
+    pub(crate) fn hearing_ms(&self) -> i64 {
+        i64::from(self.hearing) * 1000
+    }
+
     /// The league's key, and whether it has yet to be given a database.
     ///
     /// A key that is made here waits under another name until [`keep_key`](Settings::keep_key). So a first start that is
     /// killed can be repeated, and no later one is taken for a first.
     pub(crate) fn key(&self) -> Result<(SecretKey, bool)> {
         let path = self.key.clone().unwrap_or_else(|| self.data.join(KEY));
-        if self.key.is_some() || path.exists() {
+        if self.key.is_some() || exists(&path)? {
             return Ok((read_key(&path)?, false));
         }
         let new = self.folder()?.join(NEW_KEY);
-        Ok((if new.exists() { read_key(&new) } else { create_key(&new) }?, true))
+        Ok((if exists(&new)? { read_key(&new) } else { create_key(&new) }?, true))
     }
 
     pub(crate) fn keep_key(&self) -> Result<()> {
@@ -97,7 +101,7 @@ impl Settings {
     /// Its URL. SQLite's file is made only for a league that `is_new`.
     pub(crate) fn database(&self, is_new: bool) -> Result<String> {
         let Some(url) = &self.database else {
-            if !self.data.join(SQLITE).exists() {
+            if !exists(&self.data.join(SQLITE))? {
                 ensure!(is_new, "there is no {}: {EMPTY}", self.data.join(SQLITE).display());
                 let mut options = File::options();
                 // It has players' addresses.
@@ -117,4 +121,9 @@ impl Settings {
         let made = fs::create_dir_all(&self.data).and_then(|()| std::path::absolute(&self.data));
         made.with_context(|| format!("data folder {}", self.data.display()))
     }
+}
+
+/// A file that can't be looked at is not taken for none, or a new key would take its place.
+fn exists(path: &Path) -> Result<bool> {
+    path.try_exists().with_context(|| format!("can't look for {}", path.display()))
 }

@@ -16,9 +16,9 @@ use crate::rating::{Change, Fate, Form, Note};
 macro_rules! table {
     ($row:ty, $name:literal, $key:literal, $($rest:ident)*) => {
         impl Table for $row {
-            const NAME: &str = $name;
-            const KEY: &str = $key;
-            const REST: &[&str] = &[$(stringify!($rest)),*];
+            const NAME: &'static str = $name;
+            const KEY: &'static str = $key;
+            const REST: &'static [&'static str] = &[$(stringify!($rest)),*];
         }
     };
 }
@@ -114,7 +114,7 @@ pub struct Race {
     pub since: i64,
     /// While it is open, when it should be over. Once reported, when it is to be rated.
     pub due: i64,
-    /// Whether the league may lack a paper of this race by its own fault: one of the three constants below.
+    /// Whether the league may lack a paper of this race by its own fault: one of the constants below.
     pub lost: i64,
     /// None until a paper is handed in to a release that has folios.
     #[serde(with = "nested")]
@@ -140,6 +140,8 @@ impl Race {
     pub const LOST: i64 = 1;
     /// It was down, or its database went back, between the call and the end of the hearing.
     pub const MAYBE_LOST: i64 = 2;
+    /// It has a [`LostResult`].
+    pub const RESULT_LOST: i64 = 3;
 
     pub fn called(call: &Call, now: i64) -> Race {
         Race {
@@ -234,6 +236,7 @@ pub struct Ticket {
     pub rating: f64,
     #[serde(with = "nested")]
     pub met: Vec<Face>,
+    /// When it joined the queue. Once it is called, when its player last signed a request to be in that, or out of it.
     pub since: i64,
     pub expires: i64,
     /// Empty for the mark of a player who has left the queue.
@@ -248,6 +251,27 @@ pub struct Ticket {
 }
 table!(Ticket, "tickets", "key", life name build delays address rating met since expires race held_until origin only_via);
 
+/// A life that has been called. Its ticket says so only until the key's next life enters.
+#[derive(Serialize, Deserialize)]
+pub struct CalledLife {
+    pub id: Bytes<16>,
+    pub race: String,
+}
+table!(CalledLife, "lives", "id", race);
+
+impl CalledLife {
+    pub fn id(ticket: &Ticket) -> Bytes<16> {
+        Bytes::of(&[&ticket.key.0[..], &ticket.life.0].concat())
+    }
+}
+
+/// A receipt has shown that this race had a result which the database lacks. It may lack the race too.
+#[derive(Serialize)]
+pub struct LostResult<'a> {
+    pub race: &'a String,
+}
+table!(LostResult<'_>, "lost_results", "race",);
+
 /// This player was given its call in time for the start.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Handout {
@@ -256,7 +280,7 @@ pub struct Handout {
 }
 table!(Handout, "handouts", "race, key",);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SignedCall {
     pub race: String,
     pub signed: String,

@@ -1,52 +1,104 @@
 //! When the league could hear its players. Their silence at any other time says nothing about them.
 //!
-//! Every copy notes in the database each second that it is up. An outage leaves a gap, and so does a database that has gone back.
+//! Every copy that requests reach notes in the database each second that it is up. An outage leaves a gap, and so do a dead proxy
+//! and a database that has gone back. Hearings stand still in a gap.
+
+use std::ops::{DerefMut, Range};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use skidline_league_client::unix_ms;
+use sqlx::AnyConnection;
 
-use crate::database::Database;
+use crate::database::{Connection, Database};
 
 /// A gap is at least this long.
 const GAP_MS: i64 = 3000;
 /// One that a copy has lived through may be a mere hitch under load, unless it is this long.
 const LONG_GAP_MS: i64 = 30_000;
+/// A copy that has had no request for this long can't know that one would reach it.
+const QUIET: Duration = Duration::from_secs(30);
+const LAST_NOTE: &str = "SELECT up_at, down_until FROM league";
 
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 pub struct Uptime {
     /// The latest note.
     pub up_at: i64,
-    /// The end of the last gap.
-    pub up_since: i64,
-    /// The end of the last outage: a gap that was long, or that a copy's start has ended. Players may have given up
-    /// on handing in meanwhile, or what they handed in may have been lost.
+    /// The end of the last outage: a gap that was long, or that a copy's start or first request has ended, or a change of the
+    /// database's server. Players may have given up on handing in meanwhile, or what they handed in may have been lost.
     pub down_until: i64,
 }
 
-/// Notes that the league is up, by a copy that was started at `began`.
-pub async fn note(database: &Database, began: i64) -> Result<Uptime> {
-    let sql = "SELECT up_at, up_since, down_until FROM league";
-    let last = database.connect().await?.select(sql, []).await?.pop();
-    write(database, &last.context("the league's row has gone")?, unix_ms(), began).await
+/// From this copy's start, or its first request after a quiet time, to its last request.
+pub struct Door(Mutex<Range<Instant>>);
+
+impl Door {
+    pub fn new() -> Door {
+        Door(Mutex::new(Instant::now()..Instant::now()))
+    }
+
+    /// A request has come the way that players' do.
+    pub fn knock(&self) {
+        let (mut open, now) = (self.lock(), Instant::now());
+        *open = if now - open.end > QUIET { now } else { open.start }..now;
+    }
+
+    fn open_since(&self) -> Option<Instant> {
+        Some(self.lock()).filter(|it| it.end.elapsed() <= QUIET).map(|it| it.start)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Range<Instant>> {
+        self.0.lock().expect("nothing panics while it is held")
+    }
+}
+
+/// Notes that the league is up, if requests come by this copy's `door`.
+pub async fn note(database: &Database, door: &Door, hearing_ms: i64) -> Result<Uptime> {
+    let last = the_row(database.connect().await?.select(LAST_NOTE, []).await?)?;
+    let (Some(opened), now) = (door.open_since(), unix_ms()) else { return Ok(last) };
+    let date = |it: Instant| now - it.elapsed().as_millis() as i64;
+    let times = [now, date(opened), database.servers.last_changed().map_or(0, date)];
+    if last.up_at >= now - GAP_MS {
+        return write(&mut database.connect().await?, &last, times).await;
+    }
+    // Whichever copy ends the gap gives each hearing back the time that it had left.
+    let mut transaction = database.begin().await?;
+    let gap =
+        the_row(transaction.select(&format!("{LAST_NOTE} FOR UPDATE"), []).await?)?.up_at..now;
+    let sql = "UPDATE races SET due = $2 + CASE WHEN due < $1 + $3 THEN due - $1 ELSE $3 END WHERE $1 < $2 AND id IN
+        (SELECT id FROM races WHERE state = 'reported' AND due > $1 AND due < $2 + $3 ORDER BY id FOR UPDATE)";
+    transaction.run(sql, [gap.start, gap.end, hearing_ms].map(Into::into)).await?;
+    let noted = write(&mut transaction, &last, times).await?;
+    transaction.commit().await.map(|()| noted)
 }
 
 /// It may reach the database long after `now`. So only what was read before, in `last`, can be known to be from the future.
-async fn write(database: &Database, last: &Uptime, now: i64, began: i64) -> Result<Uptime> {
-    // Such a note was made by a clock that has been set back since. How long ago that was, nobody knows.
-    let [up_at, down_until] =
-        [last.up_at, last.down_until].map(|it| if it > now + GAP_MS { it } else { -1 });
+async fn write(
+    connection: &mut Connection<impl DerefMut<Target = AnyConnection>>,
+    last: &Uptime,
+    [now, opened, server_changed]: [i64; 3],
+) -> Result<Uptime> {
+    // Such a note was made by a clock that has been set back since. One that is only a little ahead is another copy's.
+    let [up_at, down_until] = [(last.up_at, LONG_GAP_MS), (last.down_until, GAP_MS)]
+        .map(|(it, slack)| if it > now + slack { it } else { -1 });
+    // Only older copies read `up_since`.
     let sql = format!(
         "UPDATE league SET
             up_at = CASE WHEN up_at < $1 OR up_at = $3 THEN $1 ELSE up_at END,
             up_since = CASE WHEN up_at < $1 - {GAP_MS} OR up_at = $3 THEN $1 ELSE up_since END,
             down_until = CASE WHEN up_at > 0 AND up_at < $1 - {LONG_GAP_MS} THEN $1
                 WHEN down_until = $4 THEN $1
-                WHEN up_at < $2 - {GAP_MS} THEN $2 ELSE down_until END
-        RETURNING up_at, up_since, down_until"
+                WHEN up_at < $2 - {GAP_MS} AND $5 < $2 THEN $2
+                WHEN down_until < $5 THEN $5 ELSE down_until END
+        RETURNING up_at, down_until"
     );
-    let times = [now, began.min(now), up_at, down_until].map(Into::into);
-    let mut rows = database.connect().await?.select(&sql, times).await?;
+    let times = [now, opened, up_at, down_until, server_changed].map(Into::into);
+    the_row(connection.select(&sql, times).await?)
+}
+
+fn the_row(mut rows: Vec<Uptime>) -> Result<Uptime> {
     rows.pop().context("the league's row has gone")
 }
 

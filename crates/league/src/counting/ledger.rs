@@ -22,6 +22,7 @@ use crate::metrics::Metrics;
 use crate::rating::{Change, Form, Note, rate};
 use crate::refusal::Refusal;
 use crate::tables::{Handout, Name, Paper, Placing, Player, Race, Stamp, face};
+use crate::uptime::Uptime;
 
 /// Liars who hold a quorum could sign any number. Beyond these, one is kept only if it has news.
 const MOST_RESULTS: usize = 3;
@@ -44,10 +45,8 @@ pub struct Filing {
 #[derive(Clone)]
 pub enum Motion {
     Take(Arc<Paper>),
-    /// Rates the race, if its hearing is over. The league may have been down since it was called.
-    Close {
-        had_an_outage: bool,
-    },
+    /// Rates the race, if its hearing is over.
+    Close(Uptime),
 }
 
 pub enum Filed {
@@ -100,8 +99,8 @@ pub async fn file(
                 case.is_to_stamp |= refusal.is_none() && !was_counted;
                 refusal
             }
-            (Some(case), &Motion::Close { had_an_outage }) => {
-                case.close(had_an_outage, now);
+            (Some(case), &Motion::Close(uptime)) => {
+                case.close(uptime, now);
                 None
             }
             (None, _) => None,
@@ -401,10 +400,15 @@ impl Case {
         self.papers.push(paper);
     }
 
-    fn close(&mut self, had_an_outage: bool, now: i64) {
-        if self.race.state == RaceState::Reported && self.race.due <= now {
+    /// Only a seat that is silent needs the league to have been within reach for all of the hearing.
+    fn close(&mut self, uptime: Uptime, now: i64) {
+        let records = self.papers.iter().filter_map(|it| it.gist.record());
+        let heard_of =
+            Seats::from_iter(records.flat_map(|it| it.removed.iter().copied().chain([it.seat])));
+        let until = if heard_of.len() == self.keys.len() { now } else { now.min(uptime.up_at) };
+        if self.race.state == RaceState::Reported && self.race.due <= until {
             (self.is_to_rate, self.is_to_judge) = (true, true);
-            if had_an_outage && self.race.lost == Race::NOT_LOST {
+            if self.race.id < Race::id_at(uptime.down_until) && self.race.lost == Race::NOT_LOST {
                 self.race.lost = Race::MAYBE_LOST;
             }
         }

@@ -17,7 +17,7 @@ use skidline_sync::PublicKey;
 
 use super::bodies::{Arriving, SlowLane};
 use crate::batch::{Batcher, Lane};
-use crate::database::Database;
+use crate::database::{Database, Servers};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 use crate::tables::Nonce;
@@ -51,8 +51,9 @@ pub struct Gate {
     /// Answers whether each is new. They are in the database, or a replay could go to another copy.
     nonces: Batcher<Nonce, bool>,
     slow: SlowLane,
-    /// The database may be a backup, which lacks the nonces from before this.
+    /// The database may be a backup, which lacks the nonces from before this, or from before its server changed.
     opened: Instant,
+    servers: Servers,
 }
 
 impl Gate {
@@ -76,6 +77,7 @@ impl Gate {
             nonces: Batcher::new(lane, database, metrics, spend),
             slow: SlowLane::default(),
             opened: Instant::now(),
+            servers: database.servers.clone(),
         }
     }
 
@@ -150,9 +152,9 @@ impl Gate {
     async fn use_up(&self, credentials: Option<&Credentials>) -> Result<(), Refusal> {
         let &Credentials { key, time, nonce, .. } = credentials.ok_or(Refusal::Unsigned)?;
         let is_fresh = || {
-            let now = unix_ms();
+            let (now, opened) = (unix_ms(), self.servers.last_changed().unwrap_or(self.opened));
             // Both clocks are rounded down.
-            let is_since_opening = time >= now - self.opened.elapsed().as_millis() as i64 - 1;
+            let is_since_opening = time >= now - opened.elapsed().as_millis() as i64 - 1;
             (is_since_opening && time.abs_diff(now) <= FRESH_MS).then_some(()).ok_or(Refusal::Stale)
         };
         is_fresh()?;

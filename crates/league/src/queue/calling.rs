@@ -12,7 +12,7 @@ use skidline_sync::{Life, PROTOCOL_VERSION, PublicKey};
 use super::matching::{Sizes, group};
 use crate::League;
 use crate::database::{Turn, json, list, overwrite};
-use crate::tables::{Race, SignedCall, Ticket};
+use crate::tables::{CalledLife, Race, SignedCall, Ticket};
 
 /// From a call to its `start_by`.
 pub const START_WITHIN_MS: i64 = 9000;
@@ -31,8 +31,9 @@ pub async fn make_races(league: &League) -> Result<()> {
     let sql = "SELECT * FROM tickets WHERE race IS NULL AND expires > $1
         AND NOT EXISTS (SELECT 1 FROM players WHERE players.key = tickets.key AND barred_until > $1)
         ORDER BY random() LIMIT 10000";
-    let read = league.database.read_in_turn::<Ticket>(Turn::Matching, sql, [now.into()]).await?;
-    let Some((mut waiting, turn)) = read else { return Ok(()) };
+    // It is read with no lock, or a copy that is paused amid so long an answer would hold up the others.
+    let mut waiting: Vec<Ticket> =
+        league.database.connect().await?.select(sql, [now.into()]).await?;
     // In an upgrade, a copy of another version may have taken a ticket.
     waiting.retain(|it| it.build.1 == PROTOCOL_VERSION);
     let sizes = Sizes {
@@ -41,18 +42,16 @@ pub async fn make_races(league: &League) -> Result<()> {
         patience_ms: i64::from(settings.patience) * 1000,
     };
     let mut groups = group(&waiting, &sizes, now);
-    let mut turn = match turn {
-        Some(turn) => turn,
-        None if groups.is_empty() => {
-            league.metrics.waiting.set(waiting.len() as i64);
-            return Ok(());
-        }
-        None => league.database.begin().await?,
-    };
+    if groups.is_empty() {
+        league.metrics.waiting.set(waiting.len() as i64);
+        return Ok(());
+    }
+    let Some(mut turn) = league.database.take_turn(Turn::Matching).await? else { return Ok(()) };
     let now = unix_ms();
 
     // A player may have left or been barred since, or be asking again just now. That race is made next time.
-    let sql = "SELECT key, life FROM tickets WHERE key IN LIST($1) AND race IS NULL
+    let sql =
+        "SELECT key, life FROM tickets WHERE key IN LIST($1) AND race IS NULL AND expires > $2
         AND NOT EXISTS (SELECT 1 FROM players WHERE players.key = tickets.key AND barred_until > $2)
         FOR UPDATE SKIP LOCKED";
     let keys = list(groups.iter().flatten().map(|it| it.key));
@@ -61,6 +60,7 @@ pub async fn make_races(league: &League) -> Result<()> {
         .retain(|group| group.iter().all(|it| held.contains(&Held { key: it.key, life: it.life })));
 
     let (mut races, mut calls, mut called) = (Vec::new(), Vec::new(), Vec::new());
+    let mut lives = Vec::new();
     for mut group in groups {
         // Nobody can choose a seat by when they queue.
         fastrand::shuffle(&mut group);
@@ -70,18 +70,24 @@ pub async fn make_races(league: &League) -> Result<()> {
         let mark = |it: &&Ticket| Ticket {
             key: it.key,
             race: Some(race.id.clone()),
+            since: it.held_until,
             expires,
             held_until,
             ..Ticket::default()
         };
         called.extend(group.iter().map(mark));
+        lives.extend(
+            group.iter().map(|it| CalledLife { id: CalledLife::id(it), race: race.id.clone() }),
+        );
         races.push(race);
         calls.push(call);
     }
     turn.put(&races).await?;
     turn.put(&calls).await?;
-    let marks =
-        overwrite(["race", "expires", "held_until", "address", "origin", "met"].into_iter());
+    turn.put(&lives).await?;
+    let marks = overwrite(
+        ["race", "since", "expires", "held_until", "address", "origin", "met"].into_iter(),
+    );
     turn.insert::<_, Value>(&called, &marks).await?;
     turn.commit().await?;
     league.metrics.rosters.inc_by(races.len() as u64);

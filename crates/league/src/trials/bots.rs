@@ -62,8 +62,7 @@ struct Trial {
 pub async fn run(mut arguments: Arguments) -> Result<bool> {
     let scratch = tempfile::tempdir()?;
     let folder = arguments.out.clone().unwrap_or_else(|| scratch.path().into());
-    earlier::set_aside(&folder, &NAMES).await?;
-    fs::create_dir_all(&folder)?;
+    let _lock = earlier::take(&folder, &NAMES).await?;
     arguments.races = if arguments.trouble.is_some() { 1 } else { arguments.races };
     let limit = Duration::from_secs(
         90 + u64::from(arguments.races) * (30 + 2 * u64::from(arguments.seconds)),

@@ -1,16 +1,34 @@
+use serde_json::Value;
+use tempfile::TempDir;
+
 use super::*;
+
+async fn database() -> (Database, TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let url = format!("sqlite://{}?mode=rwc", folder.path().join("league.sqlite").display());
+    (Database::open(&url, skidline_net::fresh_key().public(), true).await.unwrap(), folder)
+}
 
 /// One copy is cut off with a note on its way, while another goes on.
 #[tokio::test]
 async fn a_note_that_comes_a_minute_late_makes_no_outage() {
-    let folder = tempfile::tempdir().unwrap();
-    let url = format!("sqlite://{}?mode=rwc", folder.path().join("league.sqlite").display());
-    let database = Database::open(&url, skidline_net::fresh_key().public(), true).await.unwrap();
-    let (began, new) = (1_000_000, Uptime { up_at: 0, up_since: 0, down_until: 0 });
-    let first = write(&database, &new, began, began).await.unwrap();
-    let sql = "UPDATE league SET up_at = up_at + 60000";
-    database.connect().await.unwrap().run(sql, []).await.unwrap();
-    let last = write(&database, &first, began + 1000, began).await.unwrap();
-    let next = write(&database, &last, began + 61_000, began).await.unwrap();
-    assert_eq!((next.up_since, next.down_until), (first.up_since, first.down_until));
+    let (database, _folder) = database().await;
+    let (began, new) = (1_000_000, Uptime { up_at: 0, down_until: 0 });
+    let (connection, gaps) =
+        (&mut database.connect().await.unwrap(), "SELECT up_since, down_until FROM league");
+    let first = write(connection, &new, [began, began, 0]).await.unwrap();
+    let before: Vec<Value> = connection.select(gaps, []).await.unwrap();
+    connection.run("UPDATE league SET up_at = up_at + 60000", []).await.unwrap();
+    let last = write(connection, &first, [began + 1000, began, 0]).await.unwrap();
+    write(connection, &last, [began + 61_000, began, 0]).await.unwrap();
+    assert_eq!(connection.select::<Value>(gaps, []).await.unwrap(), before);
+}
+
+#[tokio::test]
+async fn a_copy_whose_clock_is_seconds_behind_leaves_no_gap_for_the_others() {
+    let (database, _folder) = database().await;
+    let (connection, new) =
+        (&mut database.connect().await.unwrap(), Uptime { up_at: 0, down_until: 0 });
+    let ahead = write(connection, &new, [1_010_000, 0, 0]).await.unwrap();
+    assert_eq!(write(connection, &ahead, [1_000_000, 0, 0]).await.unwrap().up_at, ahead.up_at);
 }

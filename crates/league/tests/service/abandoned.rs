@@ -469,18 +469,41 @@ async fn a_duel_with_no_checkpoint_is_noted_as_abandoned_only_if_both_raced() {
     }
 }
 
-/// The race's own time is up, but the league has only just been started.
+/// An hour's hearing has ten minutes to go when the league goes down for twenty. It then has just those ten.
 #[tokio::test]
-async fn a_hearing_lasts_until_the_league_has_been_up_for_all_of_it() {
+async fn a_hearing_adds_up_the_time_in_which_the_league_was_up() {
     let field = Field::open("--hearing 3600").await;
     let race = field.race().await;
     report(&field, &race, "7", 120, "76543210").await;
-    field.sql("UPDATE races SET due = 0").await;
+    let now = field.copies[0].now_ms();
+    let (down_at, due) = (now - 1_200_000, now - 600_000);
+    field
+        .sql(&format!(
+            "BEGIN; UPDATE league SET up_at = {down_at}; UPDATE races SET due = {due}; COMMIT"
+        ))
+        .await;
     let later = field.copies[0].now_ms() + 3000;
     field.until_found(&format!("SELECT id FROM league WHERE up_at > {later}")).await;
-    assert_eq!(field.page(&race).await.state, RaceState::Reported);
-    let is_rated = "UPDATE league SET up_since = 0; SELECT id FROM races WHERE state = 'abandoned'";
-    field.until_found(is_rated).await;
+    let page = field.page(&race).await;
+    assert_eq!(page.state, RaceState::Reported);
+    assert!((now..=field.copies[0].now_ms()).contains(&(page.due - 600_000)), "{}", page.due - now);
+    field.sql("UPDATE races SET due = due - 600000").await;
+    field.until_rated(&race).await;
+}
+
+/// The league has lost papers, or was down. The last seat has lost the race, and hands in nothing.
+#[tokio::test]
+async fn places_that_the_log_has_fixed_are_rated_whoever_is_silent() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    for (lost, stayers, places) in [(1, 1, "1234"), (2, 1, "1234"), (2, 2, "1233")] {
+        let race = field.race().await;
+        field.sql(&format!("UPDATE races SET lost = {lost}")).await;
+        let old = race.start().certify(Frame(120), &order("3210"));
+        let notary = crate::counting::all_leave_but(&race, stayers);
+        field.record(&race, &notary.record(seat(0), Seats::NONE, Some(old), None)).await.unwrap();
+        field.until_rated(&race).await;
+        assert_eq!(field.places(&race).await, places);
+    }
 }
 
 /// A quorum of silent seats may hold a result. Fewer can't, so that race is rated as it stood.

@@ -176,10 +176,14 @@ impl Field {
         panic!("there is never a row of {sql}");
     }
 
-    pub async fn count(&self, sql: &str) -> usize {
+    pub async fn pool(&self) -> sqlx::AnyPool {
         let file = || format!("sqlite://{}", self.settings.data.join("league.sqlite").display());
         let database = self.settings.database.clone().unwrap_or_else(file);
-        let pool = sqlx::AnyPool::connect(&database).await.unwrap();
+        sqlx::AnyPool::connect(&database).await.unwrap()
+    }
+
+    pub async fn count(&self, sql: &str) -> usize {
+        let pool = self.pool().await;
         let rows = sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).fetch_all(&pool).await.unwrap();
         pool.close().await;
         rows.len()

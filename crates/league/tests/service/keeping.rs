@@ -381,3 +381,32 @@ async fn a_receipts_folio_covers_a_paper_that_an_old_copy_has_filed() {
         assert!(doubted.iter().any(|it| it.is_lost), "the loss goes unnoticed");
     }
 }
+
+/// Seat 1 was killed, and never had a record.
+#[tokio::test]
+async fn an_abandoned_race_is_rated_again_once_its_papers_are_back() {
+    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
+    back_up(&field).await;
+    let kept = Kept::abandoned(field.race().await, 0);
+    for _ in 0..2 {
+        kept.hand_in(&field).await;
+        field.until_rated(&kept.race).await;
+        assert_eq!(field.places(&kept.race).await, "12");
+        restore(&field).await;
+        assert!(kept.is_lost(&field).await);
+    }
+}
+
+/// A link to itself stands for any error of the disk.
+#[cfg(unix)]
+#[tokio::test]
+async fn a_key_that_cannot_be_looked_at_is_not_replaced() {
+    let (field, folder) = (Field::open("").await, tempfile::tempdir().unwrap());
+    std::os::unix::fs::symlink("league.key", folder.path().join("league.key")).unwrap();
+    let (data, database) = (folder.path().into(), fresh_database().await);
+    assert!(
+        why_not(&Settings { data, database, ..field.settings.clone() })
+            .await
+            .contains("league.key")
+    );
+}

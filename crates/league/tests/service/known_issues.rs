@@ -118,7 +118,7 @@ async fn an_old_database_calls_no_life_that_has_been_called_before() {
         tokio::join!(ask, timeout(Duration::from_secs(120), field.call(&rival))).0
     };
     let first = call().await.unwrap();
-    field.sql("DELETE FROM tickets; DELETE FROM calls; DELETE FROM races").await;
+    field.sql("DELETE FROM tickets; DELETE FROM calls; DELETE FROM lives; DELETE FROM races").await;
     assert!(call().await.is_none_or(|it| it == first), "known issue L28: a life is in two rosters");
 }
 

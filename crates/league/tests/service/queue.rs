@@ -49,6 +49,7 @@ async fn one_who_has_left_the_queue_is_not_called() {
     assert!(field.copies[0].queue(&leaver, &entry("")).await.unwrap().is_none());
     field.copies[1].leave(&leaver).await.unwrap();
     assert!(field.copies[0].queue(&fresh_key(), &entry("")).await.unwrap().is_none());
+    assert_eq!(field.count("SELECT id FROM races").await, 0);
 }
 
 /// A paused copy held the request.
@@ -63,6 +64,7 @@ async fn nor_is_it_for_a_request_from_before_it_left() {
     let (rival, its) = (fresh_key(), entry(""));
     let (_, called) = tokio::join!(late, copy.queue(&rival, &its));
     assert!(called.unwrap().is_none());
+    assert_eq!(field.count("SELECT id FROM races").await, 0);
     copy.leave(&rival).await.unwrap();
     field.race_of(&[key, rival]).await;
 }
@@ -79,6 +81,7 @@ async fn one_who_is_barred_while_it_waits_is_not_called() {
     field.sql(&sql).await;
     let rivals = keys(2);
     assert!(field.copies[0].queue(&rivals[0], &entry("")).await.unwrap().is_none());
+    assert_eq!(field.count("SELECT id FROM races").await, 1);
     // Or that life could be called in the place of its next.
     field.copies[0].leave(&rivals[0]).await.unwrap();
     field.race_of(&rivals).await;
@@ -194,6 +197,7 @@ async fn a_key_is_not_called_again_while_its_race_is_starting() {
     let (one, other) = (&field.copies[0], &field.copies[1]);
     let answers = tokio::join!(one.queue(spoiler, &its), other.queue(&rival, &its));
     assert!(matches!(answers, (Ok(None), Ok(None))), "{answers:?}");
+    assert_eq!(field.count("SELECT id FROM races").await, 1);
 
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
     // The rival comes back with a new life. Its old ticket could be matched first, and it would wait out that race.
@@ -256,6 +260,7 @@ async fn a_key_is_not_called_again_while_its_race_runs() {
     let ([one, other], its) = (&field.copies, entry(""));
     let answers = tokio::join!(one.queue(&race.keys[0], &its), other.queue(&race.keys[1], &its));
     assert!(matches!(answers, (Ok(None), Ok(None))), "{answers:?}");
+    assert_eq!(field.count("SELECT id FROM races").await, 1);
 
     // A race that was called off never has a result.
     field.sql(&pass(700_000)).await;
@@ -349,4 +354,88 @@ async fn players_who_hide_behind_different_relays_are_not_matched() {
         roster = ask(1, behind("another")) => panic!("it is called to {roster:?}"),
         (first, last) = async { tokio::join!(ask(0, behind("one")), latecomer) } => assert_eq!(first.race(), last.race()),
     }
+}
+
+/// A paused copy held the request.
+#[tokio::test]
+async fn one_who_has_raced_is_not_entered_by_a_request_from_before_it_left() {
+    let field = Field::open("--seats 2").await;
+    let (race, copy) = (field.race().await, &field.copies[0]);
+    field.sql("UPDATE tickets SET race = '0', held_until = 0").await;
+    let (key, body) = (&race.keys[0], serde_json::to_vec(&entry("")).unwrap());
+    let signed = Credentials::sign(key, &copy.league(), copy.now_ms(), "POST /v1/queue", &body);
+    copy.leave(key).await.unwrap();
+    let request = http_client(None).unwrap().post(format!("{}/v1/queue", field.urls[1]));
+    request.header("authorization", signed.to_string()).body(body).send().await.unwrap();
+    assert_eq!(field.count("SELECT key FROM tickets WHERE race = '0'").await, 2);
+    field.race_of(&race.keys).await;
+}
+
+#[tokio::test]
+async fn a_life_is_not_called_again_after_a_later_one_has_raced() {
+    let (field, keys) = (Field::open("--seats 2 --seconds 1").await, keys(2));
+    let (first, _) = (field.race_of(&keys).await, field.race_of(&keys).await);
+    let again = Entry { life: first.roster.first_life(seat(0)).unwrap(), ..entry("") };
+    assert_eq!(
+        refusal(field.copies[0].queue(&first.keys[0], &again).await),
+        (409, "missed".into())
+    );
+}
+
+/// Its line is cut as it waits, so it never asks again.
+#[tokio::test]
+async fn nobody_is_barred_for_a_call_that_was_made_after_its_last_request() {
+    let (field, all) = (Field::open("--seats 3").await, keys(3));
+    let (its, mut seated) = (entry(""), all.clone());
+    let rivals = async {
+        // However slow this machine is, they come before it lapses.
+        field.until_found("UPDATE tickets SET expires = expires + 600000 RETURNING key").await;
+        field.call(&all[1..]).await.remove(0)
+    };
+    let (_, roster) = tokio::join!(field.copies[0].queue(&all[0], &its), rivals);
+    let cut_off = roster.seat_of(&all[0].public()).unwrap();
+    seated.sort_by_key(|key| roster.seat_of(&key.public()));
+    field.until_found("SELECT key FROM handouts").await;
+    let result =
+        Notary::start(&roster, seated, roster.seats().without(cut_off)).finish(order("012"));
+    field.copies[0].hand_in_result(&all[1], roster.race(), &result).await.unwrap();
+    assert_eq!(field.count("SELECT key FROM players WHERE barred_until > 0").await, 0);
+}
+
+/// The accounts are asked just before the ticket is saved. They lock its table, and the player hangs up meanwhile.
+#[tokio::test]
+async fn a_ticket_lapses_if_its_player_hangs_up_while_it_is_being_saved() {
+    let (asked, mut askings) = tokio::sync::mpsc::unbounded_channel();
+    let accounts = async move || {
+        let (answer, wait) = tokio::sync::oneshot::channel::<()>();
+        asked.send(answer).unwrap();
+        _ = wait.await;
+        Json(json!({}))
+    };
+    let field =
+        Field::open(&format!("--accounts {}", pose(Router::new().fallback(accounts)).await)).await;
+    let a_moment = || tokio::time::sleep(Duration::from_millis(300));
+    // On a busy machine its time may be up anyway.
+    for _ in 0..10 {
+        let (copy, now) = (field.copies[0].clone(), || field.copies[0].now_ms());
+        let (began, pool) = (now(), field.pool().await);
+        let process = tokio::spawn(async move { copy.queue(&fresh_key(), &entry("")).await });
+        let answer = askings.recv().await;
+        let is_sqlite = field.settings.database.is_none();
+        let lock = if is_sqlite { "BEGIN IMMEDIATE" } else { "BEGIN; LOCK TABLE tickets" };
+        let lock = pool.begin_with(lock).await.unwrap();
+        drop(answer);
+        a_moment().await;
+        process.abort();
+        a_moment().await;
+        lock.commit().await.unwrap();
+        a_moment().await;
+        while field.count(&format!("SELECT key FROM tickets WHERE expires > {}", now())).await > 0 {
+            a_moment().await;
+        }
+        if now() < began + 4900 {
+            return;
+        }
+    }
+    panic!("it may be called until its time is up");
 }

@@ -95,3 +95,29 @@ async fn slow_senders_are_few_keep_up_and_are_heard_once_and_only_if_fresh() {
     }
     assert!(crowd.try_join_next().is_none(), "the other four are still waited for");
 }
+
+/// It asks for far more than the system buffers, and reads none of it.
+#[tokio::test]
+async fn a_reader_that_stalls_is_let_go() {
+    let field = Field::open("--seats 2").await;
+    let race = field.race().await;
+    field.sql(&format!("UPDATE races SET roster = '{}'", " ".repeat(1 << 20))).await;
+    let request = format!("GET /v1/races/{}/roster HTTP/1.1\r\nhost: a\r\n\r\n", race.id());
+    let mut line = begin(&field, 0, request.repeat(100).as_bytes()).await;
+    let is_closed = async {
+        while line.write_all(b"\r\n").await.is_ok() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    // The limit only turns a hang into a failure.
+    timeout(Duration::from_secs(120), is_closed).await.expect("it is held for ever");
+}
+
+/// As a proxy does, which would take a reset for a fault of the copy.
+#[tokio::test]
+async fn one_who_sends_all_of_a_refused_body_before_it_reads_gets_the_refusal() {
+    let field = Field::open("").await;
+    let head = "POST /v1/receipts HTTP/1.1\r\nhost: a\r\ncontent-length: 9000000\r\n\r\n";
+    let mut line = begin(&field, 0, &[head.as_bytes(), &vec![b' '; 9_000_000]].concat()).await;
+    assert_eq!(status(&mut line).await, 413);
+}

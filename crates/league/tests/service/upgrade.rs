@@ -123,7 +123,7 @@ async fn an_old_race_is_judged_by_its_own_rules_and_a_new_one_never_by_those() {
     }
 }
 
-/// Copies a SQLite file of the release 96d1da74 into `database`, which it gives that release's tables. For each row that is kept
+/// Copies a SQLite file of an earlier release into `database`, which it gives that release's tables. For each row that is kept
 /// for good it gives a query, which finds it if it is as it was to the last column.
 async fn move_in(file: &Path, database: Option<&str>) -> Vec<String> {
     let from = sqlx::SqlitePool::connect(&format!("sqlite://{}", file.display())).await.unwrap();
@@ -147,13 +147,14 @@ async fn move_in(file: &Path, database: Option<&str>) -> Vec<String> {
             inserts += &format!("INSERT INTO {table} VALUES ({values});");
         }
         // The rest is swept, or says when the league was up.
-        if ["players", "races", "papers", "placings", "links"].contains(&&*table) {
+        if ["players", "races", "papers", "placings", "links", "books"].contains(&&*table) {
             let is_same = |it: &String| format!("'{it} IS NOT DISTINCT FROM ' || quote({it})");
             let rows = texts(row(&is_same, " || ' AND ' || ")).await;
             finds
                 .extend(rows.iter().map(|it| format!("SELECT 1 AS found FROM {table} WHERE {it}")));
         }
     }
+    let migrations = texts("SELECT description FROM _sqlx_migrations".into()).await.len();
     from.close().await;
     if let Some(database) = database {
         let to = sqlx::PgPool::connect(database).await.unwrap();
@@ -162,7 +163,8 @@ async fn move_in(file: &Path, database: Option<&str>) -> Vec<String> {
             let sql = AssertSqlSafe(fs::read_to_string(path).unwrap()).into_sql_str();
             Migration::new(version, name.into(), MigrationType::Simple, sql, false)
         };
-        let released = (1..).zip(["league", "holds", "fairness"]).map(migration).collect();
+        let names = ["league", "holds", "fairness", "pairs", "finding", "folios"];
+        let released = (1..).zip(names).take(migrations).map(migration).collect();
         Migrator::with_migrations(released).run(&to).await.unwrap();
         sqlx::raw_sql(AssertSqlSafe(inserts)).execute(&to).await.unwrap();
     }
@@ -218,4 +220,34 @@ async fn a_database_of_protocol_4_is_migrated_whole_and_goes_on() {
     let race = field.race_of(&[key.clone(), fresh_key()]).await;
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
     assert!(field.standings(&race).await.iter().any(|it| it.key == key.public() && it.races == 4));
+}
+
+#[tokio::test]
+async fn a_database_of_protocol_5_is_migrated_whole_and_its_papers_move_nobody_again() {
+    let (saved, folder) = (fixture("../saved-by-5b4cea25"), tempfile::tempdir().unwrap());
+    copy_folder(&saved.join("league"), folder.path());
+    copy_folder(&saved.join("player"), &folder.path().join("player"));
+    let database = fresh_database().await;
+    let finds = move_in(&folder.path().join("league.sqlite"), database.as_deref()).await;
+    let field = Field::open_in(folder, database, "--seats 2").await;
+    assert!(finds.len() >= 30);
+    for find in &finds {
+        assert_eq!(field.count(find).await, 1, "{find}");
+    }
+
+    let (copy, data) = (&field.copies[0], field.settings.data.join("player"));
+    let key = read_key(&data.join("player.key")).unwrap();
+    let races = fs::read_dir(data.join(format!("league-{:?}", copy.league()))).unwrap();
+    let mut races = Vec::from_iter(races.map(|it| it.unwrap().path()));
+    races.sort();
+    // Only the last was never handed in.
+    for race in &races {
+        let before: Value = copy.get("/v1/leaderboard").await.unwrap();
+        let name = race.file_name().unwrap().to_str().unwrap();
+        copy.hand_in_saved(&key, name, &DataFolder::new(race)).await.unwrap().unwrap();
+        let after: Value = copy.get("/v1/leaderboard").await.unwrap();
+        assert_eq!(before != after, Some(race) == races.last(), "{name}");
+    }
+    let race = field.race_of(&[key, fresh_key()]).await;
+    field.result(&race, &race.start().finish(order("01"))).await.unwrap();
 }

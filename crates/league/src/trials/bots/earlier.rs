@@ -1,6 +1,6 @@
 //! Making room for another league of bots in a folder that has one.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -8,8 +8,22 @@ use skidline_terminal::warn;
 use sqlx::sqlite::{SqliteConnectOptions, SqliteLockingMode};
 use sqlx::{ConnectOptions, Connection};
 
+/// Takes `folder` for a new league of `bots`, until the lock that it gives is dropped.
+pub async fn take(folder: &Path, bots: &[&str]) -> Result<File> {
+    fs::create_dir_all(folder)?;
+    let touch =
+        |name: &str| File::options().create(true).append(true).read(true).open(folder.join(name));
+    let lock = touch("bots.lock")?;
+    lock.try_lock()
+        .with_context(|| format!("another trial may be running in {}", folder.display()))?;
+    set_aside(folder, bots).await?;
+    // The league is known as one of bots by this, however soon the trial is killed.
+    touch(&format!("{}.log", bots[0]))?;
+    Ok(lock)
+}
+
 /// Moves the league of `bots` that is in `folder`, if one is, to a new `earlier-N/`. It refuses any other league, and one that runs.
-pub async fn set_aside(folder: &Path, bots: &[&str]) -> Result<()> {
+async fn set_aside(folder: &Path, bots: &[&str]) -> Result<()> {
     let has = |name: &String| folder.join(name).exists();
     let mut names = ["league.sqlite", "league.key", "league.log"].map(String::from).to_vec();
     if !has(&names[1]) {

@@ -27,3 +27,14 @@ async fn a_league_of_bots_moves_aside_whole_unless_it_runs_and_no_other_does() {
         sqlx::raw_sql("SELECT * FROM races").execute(&mut kept).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_trial_keeps_its_folder_while_it_runs_and_no_longer() {
+    let folder = tempfile::tempdir().unwrap();
+    let running = take(folder.path(), &["Ada"]).await.unwrap();
+    fs::write(folder.path().join("league.key"), "").unwrap();
+    assert!(take(folder.path(), &["Ada"]).await.unwrap_err().to_string().contains("another trial"));
+    drop(running);
+    take(folder.path(), &["Ada"]).await.unwrap();
+    assert!(folder.path().join("earlier-1/league.key").exists());
+}
