@@ -38,6 +38,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | **Ranked play** | [ranked](ranked.md) | Draws, teams, one identity for a result, a record of a race that broke off, and hiding an address. |
 | | [league](league.md) | The league keeps everything in one database, so any copy may die. |
 | | [ratings](ratings.md), [receipts](receipts.md) | A race is one run and not seven duels, and a receipt names a commit so that one short request checks them all. |
+| | [the-last-seat](the-last-seat.md), [hearings](hearings.md) | A log counts until it leaves one seat alone, and silence only while requests reach the league. |
 | | [abandoned-races](abandoned-races.md) | An abandoned race is rated as it last stood. Whoever likely quit was fined, until that hit the innocent too often. |
 | **The code** | [structure](structure.md) | One owner for each piece of state. |
 | | [builds](builds.md) | A quick profile and gate, and the protocol as a crate. |

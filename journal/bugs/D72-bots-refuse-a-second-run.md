@@ -1,6 +1,6 @@
 # D72. `league bots --out` refused to run twice in one folder
 
-**State:** fixed, but for a trial whose league is down. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 The README's `skidline league bots --out demo` exited 2 the second time.
@@ -12,12 +12,10 @@ It took any league in that folder for one that it must not touch.
 An earlier league of bots moves to `earlier-N/`, as an earlier run of `race` does (`trials/bots/earlier.rs`). Its database is first closed, so that it is whole in one file.
 It still refuses a league that is not one of bots, and one that is being served.
 
-## What is left
-A running `--trouble outage` trial is moved aside too while its league is down, and may then not end. That takes two real trials at just that moment, and has no test.
-A run that was killed before any bot had a log is taken for another league, and refused.
+A trial also holds a lock on `bots.lock`, since its league may be down on purpose. And it makes its first bot's log before its league, so one that is killed early is known for what it is.
 
 ## Tests
-`a_league_of_bots_moves_aside_whole_unless_it_runs_and_no_other_does` in `crates/league/src/trials/bots/earlier/tests.rs`. `.ci/league` runs the command twice in one folder, and the second run fails on the code from before the fix.
+`a_trial_keeps_its_folder_while_it_runs_and_no_longer`, and `a_league_of_bots_moves_aside_whole_unless_it_runs_and_no_other_does` in `crates/league/src/trials/bots/earlier/tests.rs`. `.ci/league` runs the command twice in one folder, and the second run fails on the code from before the fix.
 The unit test was seen to fail with the closing of the database taken out.
 
 ## Cost

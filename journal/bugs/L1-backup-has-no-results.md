@@ -18,10 +18,11 @@ SQLite's newest commits are in a third file, its log. Any empty database was tak
 
 Until one player of a lost race is back, the league knows nothing of it, and takes a second result as it would a first. No fix can change that: its database is the same as if the first had never been sent.
 `an_old_database_counts_no_second_result_before_any_player_is_back` in `known_issues.rs` is expected to fail.
+Where a restore is marked, a result could wait for a hearing. That was not tried: it would put off every honest result, and help only if the first one's holder came back in that minute.
 
 ## What failed
 A tester broke the first version of the fix in three ways, which are mended.
-- A player who had been cut off came back first, with a record. The race was rated as abandoned, and the signers of its confirmed result were fined. Now a race that is known to have been lost is rated by records only once every seat's is back.
+- A player who had been cut off came back first, with a record. The race was rated as abandoned, and the signers of its confirmed result were fined. Now a race whose result is known to be lost is rated by standings only once every seat's record is back.
 - In a data folder that is used for several races, the second overwrote the first's call and receipt, and its result was sent for the first.
 - The commands for SQLite, tried a second time, could put the first try's files in place.
 
@@ -38,4 +39,4 @@ never did. So no abandoned race fines anyone now ([L13](L13-fined-for-outwaiting
 ## Cost
 A league whose key comes from `keygen` needs `init` once. Each player makes [one more request](../receipts.md) every 30 s.
 There are two new routes. After a restore, races count in the order of their return, so ratings are near what they were and not the same.
-If the quitters of a lost race never hand in a record, it is never rated. A game with its own client has to ask for itself.
+If a quorum of a lost race never hands in a record, it is [never rated](L319-a-restore-unrates-a-race.md). A game with its own client has to ask for itself.

@@ -12,7 +12,9 @@ The client waited 15 s for an answer, and `start_by` is 9 s after the call. And 
 A request for a race that has no answer after 5 s is made again beside the first, so that the call can be fetched from another copy in time.
 
 And a copy notes each call that it hands out before `start_by`. Only a no-show with such a note is barred. The answer does not wait for the note, so a copy that dies errs on the player's side.
-An answer that is lost on the way, every time that the player asks, still counts as given: only the player could say otherwise, and a dodger would.
+
+A tester then cut a waiting player's line, and it was barred for a call that went to its open request. So a call goes only to a request that comes after it is made, and an open one is answered 202 at once.
+One who does not ask again has not seen the roster either, so a look at it still costs the bar. An answer that is lost within that one round trip, and every later time, still counts as given: only the player could say otherwise, and a dodger would.
 
 ## What failed
 To give the first up after 5 s. A tester showed that with accounts that take 2.3 s every request then timed out, and the player missed the start.
@@ -21,8 +23,9 @@ To ask on after any refusal: a final one, such as `missed`, was then hidden for 
 
 ## Tests
 In `crates/league/tests/service/queue.rs`: `a_request_that_hangs_is_made_again_and_one_that_is_slow_is_not_given_up`, `a_refusal_is_not_hidden_by_a_request_that_hangs` and
-`a_player_who_was_never_given_its_call_is_not_barred`.
+`a_player_who_was_never_given_its_call_is_not_barred`. For the cut, `nobody_is_barred_for_a_call_that_was_made_after_its_last_request`.
 
 ## Cost
+Each call takes one more request.
 A league that takes over 2 s to answer, beyond the 3 s that it holds a request, is asked twice. There is one more row for each player and race, written in batches and kept for two hours.
 A result that comes later than that bars nobody.

@@ -9,7 +9,7 @@ All but one seat had left. That one let in a new life of its own, and signed a s
 Any two results undid a race, since a quorum of liars was taken to be behind them. But one seat that is left alone is a quorum.
 
 ## Fix
-If the logs part only where one member was left, the result that places it worst counts (`verdict.rs::judge`). The places of those who had left are fixed in all of them.
+If the logs part only where one member was left, the result that places it worst counts (`verdict.rs::judge`), and since [L218](L218-the-last-seat-erases-a-race.md) only for a dead heat of its own. The places of those who had left are fixed in all of them.
 A tester got round that with teams, and with a void ([L25](L25-the-last-key-writes-the-teams.md)).
 
 With two or more left, a race is undone only from where its logs part (`verdict.rs::undone`). The places that the shared rulings fixed are rated [pair by pair](L30-the-last-few-leave-the-winner-out.md), and keys that are named for both results are last.

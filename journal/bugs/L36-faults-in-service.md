@@ -18,7 +18,7 @@ The first, second and last tests are in `tools/league/cases.py`, and the others 
 Simply to hold a held key for 3 s would delay nearly every player, since the next request for a race usually comes just before the last one's result is counted.
 
 ## What is left
-The call should name the race's relays. Until it does, those who hide behind a relay of their own may wait for ever. The players of a race that is called off are still held until its likely end, since nobody can prove that it was.
+The call should name the race's relays. Until it does, those who hide behind a relay of their own may wait for ever: `one_who_hides_behind_a_relay_of_its_own_gets_a_race` in `crates/league/src/queue/matching/tests.rs` is expected to fail. The players of a race that is called off are still held until its likely end, since nobody can prove that it was.
 
 ## Cost
 One more connection to the database, and a `SHOW` in place of a ping.

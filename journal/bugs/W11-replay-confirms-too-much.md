@@ -18,6 +18,8 @@ Any other is in `Replayed::unconfirmed_removals`, and `replay` names it.
 ## What is left
 A quorum of liars can date a removal after the standings, leave the standings out, or bring the proof of an early fork. `replay` then says that this removal is not confirmed, but exits with 0, and the league ranks by it.
 Past the signed state a file may follow a fork that the proof is not of, so a difference there convicts nobody. A void of version 3 has no removal confirmed.
+The league could ignore a removal after the standings. That was not built: a true quitter would then keep its place by a friend's void, and the same liars could forge the standings.
+Since [L316](L316-a-friends-void.md) such a void gains them nothing, unless they forge a finisher too. `a_void_ranks_nobody_by_a_removal_that_nothing_confirms` in `crates/league/tests/service/known_issues.rs` is expected to fail.
 
 ## Tests
 The tests of `crates/lab/tests/holes.rs` that begin with `a_replay`. `a_replay_does_not_confirm_a_void_with_a_removal_that_its_marks_deny` failed before. Two more show a true removal confirmed, and the first two dodges named.

@@ -6,7 +6,7 @@ use skidline_league::trials::Notary;
 use skidline_league_client::{Credentials, RaceState, unix_ms};
 use skidline_net::fresh_key;
 use skidline_protocol::wire::Ruling;
-use skidline_sync::{Frame, Seats};
+use skidline_sync::{Frame, Outcome, Seats};
 use tokio::time::timeout;
 
 use crate::field::*;
@@ -122,7 +122,7 @@ async fn an_old_database_calls_no_life_that_has_been_called_before() {
     assert!(call().await.is_none_or(|it| it == first), "known issue L28: a life is in two rosters");
 }
 
-/// As when PostgreSQL fails over to a replica that lags. The second copy has never seen the request.
+/// As when its machine goes back to a snapshot, with its memory. The second copy has never seen the request.
 #[tokio::test]
 #[should_panic(expected = "known issue L28")]
 async fn a_request_is_good_once_though_the_database_goes_back_under_running_copies() {
@@ -140,4 +140,63 @@ async fn a_request_is_good_once_though_the_database_goes_back_under_running_copi
         }
     };
     assert_ne!(again, 204, "known issue L28: it is carried out twice");
+}
+
+/// Three of four were killed. The second race is as the commands for a restore leave one that was under way.
+#[tokio::test]
+#[should_panic(expected = "known issue L319")]
+async fn a_restore_unrates_no_race_of_which_a_quorum_never_had_a_paper() {
+    let (field, mut places) = (Field::open("--seats 4 --hearing 0 --seconds 1").await, Vec::new());
+    for lost in 0..2 {
+        let race = field.race().await;
+        field.sql(&format!("UPDATE races SET lost = {lost}")).await;
+        let record = race.start().abandon(seat(0), Seats::NONE, Frame(120), &order("0123"));
+        field.record(&race, &record).await.unwrap();
+        field.until_rated(&race).await;
+        places.push(field.places(&race).await);
+    }
+    assert_eq!(
+        places, ["1234"; 2],
+        "known issue L319: all its papers are back, and it rates nobody"
+    );
+}
+
+/// Two keys of three write that the leader timed out, after the void's standings. No replay confirms that.
+#[tokio::test]
+#[should_panic(expected = "known issue W11")]
+async fn a_void_ranks_nobody_by_a_removal_that_nothing_confirms() {
+    let field = Field::open("--seats 3").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    let (tally, fork) =
+        (notary.certify(Frame(120), &order("210")).body.tally(), notary.fork(seat(0)));
+    notary.rule(removal(seat(2), None));
+    field
+        .result(&race, &notary.end(Outcome::Void { cheater: seat(0) }, tally, Some(fork)))
+        .await
+        .unwrap();
+    assert_eq!(field.places(&race).await, "321", "known issue W11: the leader loses its place");
+}
+
+/// The stored file is spoilt, to show that the page reads it.
+#[tokio::test]
+#[should_panic(expected = "known issue L322")]
+async fn a_races_page_reads_no_whole_result() {
+    let field = Field::open("--seats 2").await;
+    let race = field.race().await;
+    field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+    field.sql("UPDATE papers SET file = ''").await;
+    let status =
+        send(&field.urls[0], &format!("GET /races/{}", race.id()), ("accept", "*/*"), b"").await.0;
+    assert_eq!(status, 200, "known issue L322: each view reads what may be megabytes");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue L325")]
+async fn a_database_may_be_named_by_two_hosts() {
+    let field = Field::open("").await;
+    let mut settings = field.settings.clone();
+    settings.database = Some("postgres://127.0.0.1:1,127.0.0.1:2/league".into());
+    let why = format!("{:#}", skidline_league::League::open(settings).await.err().unwrap());
+    assert!(!why.contains("invalid port"), "known issue L325: neither is tried: {why}");
 }

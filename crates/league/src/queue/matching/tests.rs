@@ -87,3 +87,21 @@ fn players_who_cannot_reach_one_another_never_meet_however_long_they_wait() {
     assert!(races(&waiting[1..3], &PAIRS, 1 << 30).is_empty());
     assert_eq!(races(&waiting, &Sizes { full: 4, ..PAIRS }, 3600), [[0, 1, 3]]);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue L328")]
+    fn players_across_the_world_never_meet() {
+        let waiting = queue::<2>(|n, it| it.delays = [("eu".into(), [10, 200][n])].into());
+        assert!(races(&waiting, &PAIRS, 60).is_empty(), "known issue L328: they race 210 ms apart");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue L36")]
+    fn one_who_hides_behind_a_relay_of_its_own_gets_a_race() {
+        let waiting = queue::<2>(|n, it| it.only_via = Some(n.to_string()));
+        assert!(!races(&waiting, &PAIRS, 3600).is_empty(), "known issue L36: it waits for ever");
+    }
+}

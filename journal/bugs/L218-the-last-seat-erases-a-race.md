@@ -1,0 +1,21 @@
+# L218. The last seat erased a race that it had lost
+
+**State:** fixed. **Found by:** a tester.
+
+## How it showed
+Left alone, it signed that a seat which the roster lacks was let in. No order was then whole, and all went back to 25.00.
+
+## Cause
+A seat that is left alone is a quorum, and the league went by what it signed but for a list of known tricks. It could also void the race on itself to pass its win on, remove itself as of an early frame, or decide the dead heat of two others.
+
+## Fix
+A log counts only until it leaves fewer than two members (`verdict/alone.rs`), and no certificate counts beside such a log. [The decision](../the-last-seat.md) has the options. Seats that the roster lacks are dropped from any record.
+
+## What is left
+The last seat's result decides a dead heat of its own. Races of protocols 3 and 4 keep their rules.
+
+## Tests
+`neither_the_order_of_papers_nor_what_one_seat_makes_up_moves_another` in `crates/league/tests/service/verdicts.rs`: 16 of its 40 seeds failed before. Also `the_last_two_erase_no_race_by_letting_a_stranger_in`.
+
+## Cost
+If two leavers tie at the line and only one seat stays, their pair is not rated, and neither has a win.
