@@ -3,6 +3,7 @@
 //! Exit status: 0 all is well, 1 a promise is broken or a result is invalid, 2 bad usage or a bad file.
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 // A module for each command that is not the workbench's.
 mod fleet;

@@ -2,6 +2,7 @@
 //! `docs/lab.md` shows how to run them on another.
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 // A module for each command.
 pub mod check;

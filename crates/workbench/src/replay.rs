@@ -8,7 +8,8 @@ use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_folders};
 use skidline_net::{DataFolder, FileError, RosterFile, is_there, read_text};
 use skidline_sync::{
-    Change, Frame, InvalidReplay, Outcome, RaceResult, Recording, Replay, Replayed, Roster, Rulings,
+    Change, Frame, InvalidReplay, Outcome, PROTOCOL_VERSION, RaceResult, Recording, Replay,
+    Replayed, Roster, Rulings,
 };
 use skidline_terminal::{say, warn};
 
@@ -73,6 +74,16 @@ pub fn replay<G: Playable>(
     };
     let (said, frames) = (describe(&race.statement), race.last - Frame::START);
     note_version(result.protocol());
+    // Races of earlier versions keep the verdicts that they had.
+    if result.protocol() == PROTOCOL_VERSION
+        && let Some(seat) = race.unconfirmed_removals.iter().next()
+    {
+        warn!(
+            "incomplete: the race is void, but the removal of seat {seat} is only a quorum's word: the undisputed inputs end at frame {}",
+            race.last
+        );
+        return Ok(ExitCode::FAILURE);
+    }
     say!("confirmed: {said}");
     match race.statement.outcome {
         Outcome::Finished { .. } => {
@@ -140,7 +151,8 @@ fn complaint(problem: &InvalidReplay, paths: &[PathBuf]) -> String {
 
 /// The replay files that `path` stands for: at least one.
 fn replay_paths(path: &Path) -> Result<Vec<PathBuf>> {
-    if !path.is_dir() {
+    // If the disk does not say, reading it as a file says why.
+    if !path.metadata().is_ok_and(|it| it.is_dir()) {
         return Ok(vec![path.into()]);
     }
     let folder = match race_folders(path).as_deref() {

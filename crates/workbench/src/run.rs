@@ -80,7 +80,8 @@ fn move_aside(out: &Path) -> io::Result<()> {
         return Ok(());
     }
     let mut places = (1..).map(|number| out.join(format!("earlier-{number}")));
-    let aside = places.find(|place| !place.exists()).expect("the numbers have no end");
+    let aside =
+        places.find(|place| place.symlink_metadata().is_err()).expect("the numbers have no end");
     fs::create_dir(&aside)?;
     names.iter().try_for_each(|name| fs::rename(out.join(name), aside.join(name)))?;
     warn!("note: the earlier run in {} is now in {}", out.display(), aside.display());
