@@ -9,11 +9,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use skidline_lab::record::{race_name, seat_file, trace_file};
+use skidline_lab::record::{ROSTER_FILE, race_name, seat_file, trace_file};
 use skidline_net::{
     DataFolder, FileError, RaceFile, RosterFile, is_there, read_key, write_durably,
 };
-use skidline_sync::Seat;
+use skidline_sync::{PublicKey, Seat};
 use skidline_terminal::{say, warn};
 
 use super::plan::{HOSTS_FILE, Hosts, KEY_FILE, SETTINGS_FILE, read_json, roster_path};
@@ -51,16 +51,28 @@ pub fn run(args: RunArgs) -> Result<ExitCode> {
     let seat = hosts.hosts.iter().position(|it| it.0 == key).and_then(Seat::new);
     let seat = seat.context("this host's key is not in the plan")?;
     raise_limits();
-    let mut watchers = Vec::new();
+    let (mut watchers, mut is_whole) = (Vec::new(), true);
     for race in 0..hosts.races {
         let address = hosts.entries(race)[seat.index()].address.context("too few ports")?;
-        let entrant = Entrant::launch(&args, race, (seat, address), &settings)?;
-        watchers.push(thread::Builder::new().spawn(|| entrant.watch()).map_err(explain)?);
+        let watch =
+            |entrant: Entrant| thread::Builder::new().spawn(|| entrant.watch()).map_err(explain);
+        // One race that can't be entered costs the host no other.
+        match Entrant::launch(&args, race, (seat, key, address), &settings).and_then(watch) {
+            Ok(watcher) => watchers.push(watcher),
+            Err(error) => {
+                warn!("skidline: {error:#}");
+                is_whole = false;
+            }
+        }
         thread::sleep(LAUNCH_GAP);
     }
     let ends = watchers.into_iter().map(|watcher| watcher.join().expect("a watcher panicked"));
     let troubles = ends.filter_map(Result::err).inspect(|error| warn!("skidline: {error:#}"));
-    Ok(if troubles.count() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(match troubles.count() {
+        _ if !is_whole => ExitCode::from(2),
+        0 => ExitCode::SUCCESS,
+        _ => ExitCode::FAILURE,
+    })
 }
 
 /// This host's peer in one race.
@@ -82,12 +94,19 @@ impl Entrant {
     fn launch(
         args: &RunArgs,
         index: u16,
-        (seat, address): (Seat, SocketAddr),
+        (seat, key, address): (Seat, PublicKey, SocketAddr),
         settings: &Settings,
     ) -> Result<Self> {
-        let (race, roster) = (race_name(index.into()), roster_path(&args.plan, index));
+        let (race, mut roster) = (race_name(index.into()), roster_path(&args.plan, index));
         let (data, out) = (args.data.join(&race), args.out.join(&race));
         let listen = SocketAddr::new(args.listen.unwrap_or(address.ip()), address.port());
+        // Nothing has synced the plan's copy, so a power cut may have taken it. Only this plan has this key.
+        let has_the_key = |it: RosterFile| it.roster.seat_of(&key) == Some(seat);
+        if RosterFile::read(&roster).is_err()
+            && RosterFile::read(&out.join(ROSTER_FILE)).is_ok_and(has_the_key)
+        {
+            roster = out.join(ROSTER_FILE);
+        }
         let has_come = is_there(&roster).map_err(FileError::about("roster", &roster))?;
         let file = has_come.then(|| RosterFile::read(&roster)).transpose()?;
         is_record_of(file.as_ref(), &out)?;

@@ -168,3 +168,20 @@ fn a_host_that_is_run_again_on_an_old_data_folder_takes_nothing_from_its_record(
     run(&bench, 0).ok();
     assert_eq!(bench.read("host-0/race-0000/seat-0.abandonment.json.earlier-1"), "the only copy");
 }
+
+#[test]
+fn a_lost_copy_of_a_roster_costs_no_race_and_the_loss_of_both_costs_only_that_one() {
+    let bench = Bench::new();
+    plan(&bench, 8450, 2, "--races 3 --seconds 3 --lobby-seconds 25 --out plan");
+    let hosts = [0, 1].map(|seat| run(&bench, seat));
+    make_rosters(&bench, 2, 3);
+    let _said = hosts.map(Running::ok);
+    bench.write("plan/seat-0/race-0000/roster.json", "");
+    bench.write("host-0/race-0000/roster.json", "");
+    bench.write("plan/seat-0/race-0001/roster.json", "");
+    std::fs::remove_file(bench.path("plan/seat-0/race-0002/roster.json")).unwrap();
+    let output = run(&bench, 0).finish();
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(said.contains("race-0001: finished") && said.contains("race-0002: finished"), "{said}");
+    assert_eq!(output.status.code(), Some(2));
+}

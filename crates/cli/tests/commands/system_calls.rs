@@ -52,6 +52,7 @@ fn so_is_a_result_whose_writer_was_killed_before_it_could() {
     bench.write("synced", "");
     let said = Running::spawn(&mut shimmed(&bench, &format!("{SEAT_0} --seconds 3"))).ok();
     assert!(said.starts_with("finished") && is_synced(&bench, "data-0/result.json", "data-0"));
+    assert!(is_synced(&bench, "data-0/inputs.replay", "data-0"), "and so is its replay");
 }
 
 #[test]
