@@ -5,6 +5,8 @@
 //!
 //! A game with no async runtime needs only the [`BlockingClient`], as in `docs/guide.md`.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod blocking;
 mod client;
 mod messages;
@@ -13,6 +15,7 @@ mod public;
 mod receipts;
 mod saved;
 mod signing;
+mod trust;
 
 pub use blocking::{BlockingClient, Called};
 pub use client::{Client, Error, http_client, time_to_send};
