@@ -883,6 +883,40 @@ async def a_spectator_whose_disk_is_stuck_shows_the_result_and_ends():
     await until("it has ended", lambda: fan.poll() is not None)
 
 
+@test
+async def a_second_launch_has_the_seat_of_a_frozen_guest():
+    ticket, guest = await a_racing_guest()
+    await guest.says("Racing")
+    guest.send_signal(signal.SIGSTOP)
+    await player("again", "join", ticket, data="guest").says("You have seat 1")
+
+
+@test
+async def a_second_launch_is_kept_out_though_its_folder_knows_of_no_race():
+    ticket, guest = await a_racing_guest()
+    await guest.says("Racing")
+    shutil.copytree(OUT / "guest", OUT / "copy", ignore=shutil.ignore_patterns("heat-*", "bot-*"))
+    again = player("again", "join", ticket, data="copy", called="guest")
+    assert await again.says("is racing in this seat|You have seat") != "You have seat", "it has bound the key"
+
+
+@test
+async def a_result_is_printed_while_the_racers_stay_for_a_stuck_disk():
+    _, guest = await a_racing_guest("--seconds=8")
+    [heat] = OUT.glob("guest/*/guest-1/heat-1")
+    os.mkfifo(heat / "result.json.partial")
+    # The count of rollbacks comes at the end of the stay.
+    assert await guest.says("Result verified|rollbacks") == "Result verified"
+
+
+@test
+async def a_spectator_follows_two_racers():
+    hosting = host("--feed", "--players=2", "--seconds=15")
+    guest = player("guest", "join", await hosting.says(TICKET), "--feed")
+    follows = [await it.says(FOLLOW) for it in (hosting, guest)]
+    await Program("fan", SKIDLINE, "watch", *follows, "--headless").says("Result verified")
+
+
 if sys.argv[1:]:
     network()
     asyncio.run(TESTS[sys.argv[1]]())

@@ -10,6 +10,7 @@ import random
 import re
 import shutil
 import signal
+import ssl
 import subprocess
 import sys
 import time
@@ -62,7 +63,7 @@ async def is_healthy(copy):
     return (await copy.get("/health", patience=5))[0] == 200
 
 
-async def on_the_path(copy, meddle):
+async def on_the_path(copy, meddle, tls=None):
     """The URL of a proxy to `copy`, which gives the answer of `meddle(path)` if there is one."""
 
     async def handle(request):
@@ -75,8 +76,8 @@ async def on_the_path(copy, meddle):
     app.router.add_route("*", "/{path:.*}", handle)
     runner = web.AppRunner(app)
     await runner.setup()
-    await web.TCPSite(runner, "127.0.0.1", 0).start()
-    return f"http://127.0.0.1:{runner.addresses[0][1]}"
+    await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=tls).start()
+    return f"{'https' if tls else 'http'}://127.0.0.1:{runner.addresses[0][1]}"
 
 
 class Player:
@@ -504,6 +505,36 @@ async def unsaved_result(rig):
 
     for said in await asyncio.gather(*map(race_on_a_full_disk, ["ann", "bob"])):
         assert "the result is not saved" in said and "The league has counted the result" in said, said
+
+
+@case
+async def first_join(rig):
+    """A first `join` waits out an outage, and trusts the league's own certificate but no other. Bad input ends it."""
+    copy = await rig.copy()
+    for name in ("own", "other"):
+        files = f"-keyout {name}.key -out {name}.pem -subj /CN=league -addext subjectAltName=IP:127.0.0.1"
+        assert not (await rig.program(*f"openssl req -x509 -newkey ed25519 -nodes {files}".split()))[0]
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(rig.work / "own.pem", rig.work / "own.key")
+    outage, refusal = [(502, "down")] * 2, (403, {"error": "not_admitted", "message": "it got through"})
+    url = await on_the_path(copy, lambda path: outage.pop() if outage else path == "/v1/queue" and refusal, tls)
+
+    def join(url, certificate):
+        return f"{rig.binary} join --league {url} --league-cert {certificate} --headless --no-relay --data ann"
+
+    for words, due in {
+        join(url, "own.pem"): "it got through",
+        join(url, "own.key"): "has no certificate",
+        join(url.removeprefix("https://"), "own.pem"): "URL",
+    }.items():
+        status, said = await rig.program("timeout", "60", *words.split())
+        assert status == 2 and due in said, said
+    process = await asyncio.create_subprocess_exec(*join(url, "other.pem").split(), cwd=rig.work, stdout=-1, stderr=-2)
+    try:
+        await asyncio.wait_for(process.stdout.readuntil(b"invalid peer certificate"), 90)
+    finally:
+        process.kill()
+        await process.wait()
 
 
 @case

@@ -427,3 +427,29 @@ fn ten_c_peers_and_two_in_c_sharp_come_to_one_result() {
     assert!(verified.starts_with("verified: ") && verified.matches("; place ").count() == 12);
     assert!(said.iter().all(|it| it.lines().last() == Some(verified)));
 }
+
+#[test]
+#[ignore = "needs a C compiler"]
+fn a_second_launch_is_told_of_the_first_and_not_of_its_port() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, addresses) = (folder.path(), [7440, 7441, 7442, 7443].map(address));
+    let program = compile("examples/race.c", "libskidline_c.a", folder);
+    let keys =
+        [0, 1, 2, 3].map(|it| create_key(&folder.join(format!("{it}.key"))).unwrap().public());
+    let lives = [(); 4].map(|()| fresh_life());
+    let roster = Roster::new("twice", &keys, &lives).unwrap().with_build("rowing 1");
+    let mut lock = skidline_net::SeatLock::take(&roster, Seat::new(0).unwrap(), lives[0]).unwrap();
+    let _port = UdpSocket::bind(addresses[0]).unwrap();
+    RosterFile { roster, addresses: addresses.map(Some).into() }
+        .write(&folder.join("roster.json"))
+        .unwrap();
+    let mut second = Command::new(program);
+    second.args(["0.key", "roster.json", "data"]).current_dir(folder);
+    let mut second = second.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    while second.try_wait().unwrap().is_none() {
+        lock.beat();
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let said = String::from_utf8(second.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("is racing in this seat"), "{said}");
+}

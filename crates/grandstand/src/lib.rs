@@ -1,6 +1,7 @@
 //! `skidline watch`. The program `skidline` runs it over UDP, and `skidline-online` over WebRTC.
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 use std::fmt::Display;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -102,13 +103,14 @@ impl WatchArgs {
 
     /// The links as one.
     pub fn link(&self) -> Result<Link> {
-        self.checked(self.links[0].parse()?)
+        self.joined(self.links.iter().map(|it| it.parse()).collect::<Result<_, _>>()?)
     }
 
-    /// The same, with `link` for the first.
-    pub fn checked(&self, mut link: Link) -> Result<Link> {
-        for other in &self.links[1..] {
-            let other: Link = other.parse()?;
+    /// The same for `links`, to which those that were given have led.
+    pub fn joined(&self, links: Vec<Link>) -> Result<Link> {
+        let mut links = links.into_iter();
+        let mut link = links.next().context("there is no link")?;
+        for other in links {
             ensure!(other.race == link.race, "the links are to different races");
             link.feeds.extend(&other.feeds);
         }

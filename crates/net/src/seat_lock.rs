@@ -9,10 +9,10 @@ use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::time::{Duration, SystemTime};
 use std::{env, io, thread};
 
-use skidline_sync::{Life, Roster, Seat, Time};
+use skidline_sync::{Bytes, Life, PublicKey, Roster, Seat, Time};
 
 use crate::data_folder::Owner;
-use crate::now;
+use crate::{now, unless_stuck};
 
 /// Between two stamps.
 const BEAT: Duration = Duration::from_millis(100);
@@ -27,10 +27,10 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// A file that has had no stamp for this long is removed, unless it is locked.
 const FORGOTTEN: Duration = Duration::from_secs(3600);
 
-/// This process's hold on a seat, until it is dropped. A [`Player`](crate::Player) has one of its own.
+/// This process's hold on a seat, until it and its clones are dropped. A [`Player`](crate::Player) has one of its own.
 ///
 /// The locks are in a folder of the user's own, in memory on Linux. `SKIDLINE_LOCKS` names another place for that.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct SeatLock {
     beats: SyncSender<()>,
     next_beat: Time,
@@ -52,8 +52,22 @@ impl SeatLock {
     ///
     /// The roster's first life is never kept out, since no other process can start the race.
     pub fn take(roster: &Roster, seat: Seat, life: Life) -> Result<SeatLock, SeatTaken> {
-        let name = format!("{}-{seat}", Owner::of(roster).tag);
-        SeatLock::take_in(places(), name, !roster.may_start(seat, life))
+        SeatLock::take_in(places(), name(roster, seat), !roster.may_start(seat, life))
+    }
+
+    /// The same for a process that does not yet know which race it will be in. Launches with one `key` and `purpose` keep each other out.
+    pub fn take_key(key: &PublicKey, purpose: &[u8]) -> Result<SeatLock, SeatTaken> {
+        SeatLock::take_in(places(), format!("{key}-{}", Bytes::<8>::of(purpose)), true)
+    }
+
+    /// Whether a process has this seat and has been frozen for 3 s. It may watch for as long.
+    pub fn is_frozen(roster: &Roster, seat: Seat) -> bool {
+        let name = name(roster, seat);
+        let look = move || {
+            let file = open(&folder_in(&places())?, &name)?;
+            Ok(!try_lock(&file)? && matches!(watch(&file, || ())?, Holder::Frozen))
+        };
+        unless_stuck(2 * FROZEN, look).unwrap_or(false)
     }
 
     /// Call it at each tick or refresh, and only while the game runs. It never waits.
@@ -88,32 +102,51 @@ fn keep(
     answer: Sender<Answer>,
     beats: Receiver<()>,
 ) -> io::Result<()> {
-    let folder = places.iter().find_map(|place| own_folder(place).ok());
-    let folder = folder.ok_or(io::Error::other("this user has no folder for locks"))?;
-    let file = File::options().write(true).create(true).truncate(false).open(folder.join(name))?;
-    let mut is_held = try_lock(&file)?;
-    if !is_held && gives_way {
+    let folder = folder_in(places)?;
+    // Those who go on beside a frozen holder contend for the next file, and so on.
+    let mut passed = Vec::new();
+    let (own, is_held) = loop {
+        let file = open(&folder, &format!("{name}{}", "+".repeat(passed.len())))?;
+        let is_held = try_lock(&file)?;
+        if is_held || !gives_way {
+            break (file, is_held);
+        }
         match watch(&file, || _ = answer.send(None))? {
-            Holder::Gone => is_held = true,
-            Holder::Frozen => {}
+            Holder::Gone => break (file, true),
+            Holder::Frozen => passed.push((file, false)),
             Holder::Racing => {
                 let _it_may_have_gone_on = answer.send(Some(Err(SeatTaken)));
                 return Ok(());
             }
         }
-    }
-    let stamp = || file.set_modified(SystemTime::now());
+    };
     // Not yet on a frozen holder's file, or a launch that only looks would then wait for its own stamp.
-    is_held.then(stamp).transpose()?;
+    is_held.then(|| own.set_modified(SystemTime::now())).transpose()?;
     let _it_may_have_gone_on = answer.send(Some(Ok(())));
     let _they_are_only_empty_files = sweep(&folder);
-    // One that races beside a frozen holder stamps too, and so keeps a third launch out.
+    let mut files = Vec::from_iter(passed.into_iter().chain([(own, is_held)]));
+    // One that races beside a frozen holder stamps that file too, and takes it when it can.
     for () in beats {
-        is_held = is_held || try_lock(&file)?;
-        stamp()?;
+        for (file, is_held) in &mut files {
+            *is_held = *is_held || try_lock(file)?;
+            file.set_modified(SystemTime::now())?;
+        }
     }
-    // A child that was forked meanwhile would keep it.
-    file.unlock()
+    // A child that was forked meanwhile would keep them.
+    files.iter().filter(|it| it.1).try_for_each(|it| it.0.unlock())
+}
+
+fn name(roster: &Roster, seat: Seat) -> String {
+    format!("{}-{seat}", Owner::of(roster).tag)
+}
+
+fn folder_in(places: &[PathBuf]) -> io::Result<PathBuf> {
+    let folder = places.iter().find_map(|place| own_folder(place).ok());
+    folder.ok_or(io::Error::other("this user has no folder for locks"))
+}
+
+fn open(folder: &Path, name: &str) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).open(folder.join(name))
 }
 
 enum Holder {

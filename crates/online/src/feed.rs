@@ -1,20 +1,24 @@
 //! Spectators over WebRTC: a player's feed, and `skidline watch` for a link that names a page.
 
+use std::collections::VecDeque;
 use std::process::ExitCode;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread::{self, JoinHandle, sleep};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use skidline_grandstand::{HoldBack, REFRESH, WatchArgs, announce};
 use skidline_lobby::Card;
 use skidline_net::now;
 use skidline_sync::{Node, PublicKey, Roster, SecretKey};
 use skidline_terminal::{say, warn};
-use skidline_watch::BadLink;
 use skidline_watch::webrtc::{Booth, Channels, Follow, Usher, Venue};
+use skidline_watch::{BadLink, Link};
+use skidline_webrtc::Endpoint;
 
 const SEE_OFF: Duration = Duration::from_secs(2);
+/// How long one player has to say which race it is in, before the next is asked.
+const TURN: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "For spectators")]
@@ -125,22 +129,38 @@ fn lock(booth: &Mutex<Option<Booth>>) -> MutexGuard<'_, Option<Booth>> {
     booth.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-pub fn watch(args: WatchArgs) -> Result<ExitCode> {
-    let (link, endpoint) = match args.links[0].parse::<Follow>() {
-        Ok(follow) => {
-            say!("Waiting for the race to begin");
-            let endpoint = follow.venue.enter()?;
-            let mut usher = Usher::new(endpoint.clone(), &follow);
-            loop {
-                match usher.poll(now())? {
-                    Some(link) => break (args.checked(link)?, Some(endpoint)),
-                    None => sleep(REFRESH),
-                }
-            }
+/// The link of each of these players that answers, once one does. They are asked in turn, since they share a mailbox.
+fn follow(follows: &[Follow], endpoint: &Endpoint) -> Result<Vec<Link>> {
+    say!("Waiting for the race to begin");
+    let mut ushers = VecDeque::from_iter(follows.iter().map(|it| Usher::new(endpoint.clone(), it)));
+    let mut links = Vec::new();
+    while let Some(mut usher) = ushers.pop_front() {
+        let (until, mut link) = (now() + TURN, usher.poll(now())?);
+        while link.is_none() && now() < until {
+            sleep(REFRESH);
+            link = usher.poll(now())?;
         }
-        Err(BadLink::Malformed) => (args.link()?, None),
-        Err(other) => return Err(other.into()),
-    };
+        links.extend(link);
+        ushers.extend(links.is_empty().then_some(usher));
+    }
+    Ok(links)
+}
+
+pub fn watch(args: WatchArgs) -> Result<ExitCode> {
+    let (mut follows, mut given) = (Vec::<Follow>::new(), Vec::<Link>::new());
+    for text in &args.links {
+        match text.parse() {
+            Err(BadLink::Malformed) => given.push(text.parse()?),
+            follow => follows.push(follow?),
+        }
+    }
+    ensure!(
+        follows.iter().all(|it| it.venue == follows[0].venue),
+        "the links are to different lobbies or servers"
+    );
+    let endpoint = follows.first().map(|it| it.venue.enter()).transpose()?;
+    let followed = endpoint.as_ref().map(|it| follow(&follows, it)).transpose()?;
+    let link = args.joined([followed.unwrap_or_default(), given].concat())?;
     let room = &link.race.to_string()[..24];
     let own = args.server.as_ref().map(|page| Venue::beside(page, page, room));
     let venue = Venue::of(&link).or(own).context("the link names no room to meet in")?;

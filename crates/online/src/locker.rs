@@ -13,7 +13,8 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use skidline_lobby::{Card, Secret};
 use skidline_net::{
-    FileError, RosterFile, fresh_key, is_there, list_folder, read_or_create_key, unless_stuck,
+    FileError, RosterFile, SeatLock, fresh_key, is_there, list_folder, read_or_create_key,
+    unless_stuck,
 };
 use skidline_sync::{Config, SecretKey};
 use skidline_terminal::warn;
@@ -23,6 +24,7 @@ use crate::hiding::NOTE;
 const HOST: &str = "host";
 const HEAT: &str = "heat-";
 const CARD: &str = "card";
+const LOCK: &str = "lock";
 const NAME: &str = "name";
 /// An empty file: the race has ended for this seat, with a result or without.
 pub const OVER: &str = "over";
@@ -30,6 +32,8 @@ pub const OVER: &str = "over";
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A seat is kept for 10 s, and may have last written its replay 2 s before it died.
 const LATELY: Duration = Duration::from_secs(13);
+/// A killed process has usually let go of its folder by then.
+const DYING: Duration = Duration::from_millis(200);
 /// How often a lock is tried.
 const RETRY: Duration = Duration::from_millis(20);
 
@@ -46,6 +50,8 @@ pub struct Locker {
     /// The last race in which this or an earlier process got as far as the start.
     last: Option<Heat>,
     lock: Option<File>,
+    /// Once it has been [taken](Locker::lock_key).
+    pub key_lock: Option<SeatLock>,
     may_have_hidden: bool,
     /// The guests' folders that other processes had, with no race on, as this one was taken. It keeps them until it has a race of its own.
     passed_over: Vec<PathBuf>,
@@ -72,6 +78,7 @@ impl Locker {
                 key,
                 last: None,
                 lock: None,
+                key_lock: None,
                 may_have_hidden: false,
                 passed_over: Vec::new(),
             }
@@ -112,7 +119,7 @@ impl Locker {
     /// A process that has been killed holds its lock for a moment more. To wait for that costs a newcomer
     /// little, since no lobby is open while a race is on.
     fn of_a_lost_seat(race: &Path, name: &Option<String>) -> Result<Option<Locker>> {
-        let began = Instant::now();
+        let (began, mut has_watched) = (Instant::now(), false);
         loop {
             let mut folders = racing(race);
             let has_own = folders.iter().any(|it| is_named(it, name));
@@ -122,11 +129,26 @@ impl Locker {
             if !is_last_try {
                 keep_the_recent(&mut folders);
             }
-            match Locker::first_free(folders)? {
+            let free = Locker::first_free(folders.clone())?;
+            if free.is_none()
+                && began.elapsed() > DYING
+                && !std::mem::replace(&mut has_watched, true)
+                && let Some(frozen) = folders.into_iter().find_map(Locker::of_a_frozen_process)
+            {
+                return Ok(Some(frozen));
+            }
+            match free {
                 None if !is_last_try => std::thread::sleep(RETRY),
                 found => return Ok(found),
             }
         }
+    }
+
+    /// The system keeps the folder locked for it, so only its seat's lock can tell.
+    fn of_a_frozen_process(folder: PathBuf) -> Option<Locker> {
+        let locker = Locker::read(File::open(folder.join(LOCK)).ok()?, folder).ok()?;
+        let roster = locker.last.as_ref()?.card.roster().ok()?;
+        SeatLock::is_frozen(&roster, roster.seat_of(&locker.key.public())?).then_some(locker)
     }
 
     /// For a guest whom the race has started without. The process that had its key may only have been dying, with no card yet.
@@ -146,20 +168,30 @@ impl Locker {
     fn first_free(folders: impl IntoIterator<Item = PathBuf>) -> Result<Option<Locker>> {
         for folder in folders {
             if let Some(lock) = lock(&folder).map_err(FileError::about("data folder", &folder))? {
-                let key = read_or_create_key(&folder.join("key"))?;
-                let last = match last_heat(&folder) {
-                    // The host has the card, and `keep` looks it up by its name.
-                    Err(_) if !folder.ends_with(HOST) => None,
-                    last => last.map_err(FileError::about("data folder", &folder))?,
-                };
-                let last = last.map(Heat::read).transpose()?;
-                let may_have_hidden =
-                    list_folder(&folder).map_or(true, |it| it.contains(&folder.join(NOTE)));
-                let (lock, passed_over) = (Some(lock), Vec::new());
-                return Ok(Some(Locker { folder, key, last, lock, may_have_hidden, passed_over }));
+                return Locker::read(lock, folder).map(Some);
             }
         }
         Ok(None)
+    }
+
+    fn read(lock: File, folder: PathBuf) -> Result<Locker> {
+        let key = read_or_create_key(&folder.join("key"))?;
+        let last = match last_heat(&folder) {
+            // The host has the card, and `keep` looks it up by its name.
+            Err(_) if !folder.ends_with(HOST) => None,
+            last => last.map_err(FileError::about("data folder", &folder))?,
+        };
+        let last = last.map(Heat::read).transpose()?;
+        let may_have_hidden =
+            list_folder(&folder).map_or(true, |it| it.contains(&folder.join(NOTE)));
+        let (lock, passed_over) = (Some(lock), Vec::new());
+        Ok(Locker { folder, key, last, lock, key_lock: None, may_have_hidden, passed_over })
+    }
+
+    /// Call it before the key is bound. It fails if another process races with it, in whichever of the ticket's races.
+    pub fn lock_key(&mut self) -> Result<()> {
+        self.key_lock = Some(SeatLock::take_key(&self.key.public(), b"ticket")?);
+        Ok(())
     }
 
     /// Its folder, unless the disk failed it.
@@ -345,7 +377,7 @@ pub fn lock(folder: &Path) -> io::Result<Option<File>> {
         Err(TryLockError::Error(error)) => Err(error),
     };
     // A disk that is frozen or read-only can still lock one that is there. NFS locks only what is open for writing.
-    let path = folder.join("lock");
+    let path = folder.join(LOCK);
     File::open(&path).and_then(try_lock).or_else(|_| {
         fs::create_dir_all(folder)?;
         try_lock(File::create(&path)?)

@@ -8,9 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use skidline_kart::Bot;
 use skidline_lobby::{Card, LOBBY_WAIT};
-use skidline_net::{
-    DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, fresh_life, now,
-};
+use skidline_net::{DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, now};
 use skidline_sync::{Config, Life, PROTOCOL_VERSION, Roster, SecretKey, Setup};
 use skidline_terminal::{Warnings, say, warn};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
@@ -60,18 +58,15 @@ pub fn run_heat(
     );
     let race =
         Race { card, roster, folder, lobby_wait: LOBBY_WAIT, called_off_at: None, is_traced };
-    let is_past = |ways: &_, player: &mut _, screen: &mut _| is_past(ways, locker, player, screen);
+    let is_past = |ways: &_, player: &mut Player<Watched>, screen: &mut _| {
+        locker.key_lock.iter().for_each(|lock| player.hold(lock.clone()));
+        is_past(ways, locker, player, screen)
+    };
     let is_still_there = run_unless(ways, race, locker.key.clone(), life, screen, is_past)?;
     if is_still_there.is_some() {
         locker.close();
     }
     Ok(is_still_there)
-}
-
-/// For a restart, before it binds anything: its endpoint would take the place of one with the same key, at the relay or the introducer.
-pub fn refuse_a_second_launch(roster: &Roster, key: &SecretKey) -> Result<()> {
-    let take = |seat| SeatLock::take(roster, seat, fresh_life());
-    Ok(roster.seat_of(&key.public()).map(take).transpose().map(drop)?)
 }
 
 /// `life` is this process's own. It is the card's only if this process was in the lobby.
@@ -80,11 +75,15 @@ pub fn refuse_a_second_launch(roster: &Roster, key: &SecretKey) -> Result<()> {
 pub fn run(
     ways: &mut Ways,
     race: Race,
-    key: SecretKey,
+    (key, lock): (SecretKey, SeatLock),
     life: Life,
     screen: &mut Screen,
 ) -> Result<bool> {
-    Ok(run_unless(ways, race, key, life, screen, |_, _, _| Ok(false))? == Some(true))
+    let hold = |_: &Ways, player: &mut Player<Watched>, _: &mut Screen| {
+        player.hold(lock);
+        Ok(false)
+    };
+    Ok(run_unless(ways, race, key, life, screen, hold)? == Some(true))
 }
 
 /// As [`run`], but `is_past` has the player first. If it says so, the race is dropped as in a crash, and that gives `None`.
@@ -149,7 +148,7 @@ fn run_unless(
         player.abandon();
         return Ok(None);
     }
-    let mut warnings = Warnings::default();
+    let (mut warnings, mut is_told) = (Warnings::default(), false);
     match &mut screen.window {
         Some(window) => {
             scene.prompt = "ENTER  race again          ESC  quit".into();
@@ -162,6 +161,7 @@ fn run_unless(
                 quit: &screen.quit,
                 links,
                 warnings: &mut warnings,
+                verdict_told: &mut is_told,
                 news_told: 0,
                 status_told: String::new(),
             };
@@ -171,7 +171,9 @@ fn run_unless(
     if let Some(readout) = scene.readout {
         say!("{} rollbacks, {:.2}% stalled", readout.rollbacks, readout.stall * 100.0);
     }
-    if let Stage::Over(verdict) = &scene.stage {
+    if let Stage::Over(verdict) = &scene.stage
+        && !is_told
+    {
         say!("{}", verdict.to_text(&scene.names));
     }
     if data.read_result().is_none() && data.read_abandonment().is_some() {
@@ -198,6 +200,7 @@ struct Headless<'a> {
     quit: &'a AtomicBool,
     links: Survey,
     warnings: &'a mut Warnings,
+    verdict_told: &'a mut bool,
     news_told: usize,
     status_told: String,
 }
@@ -218,6 +221,11 @@ impl Driver for Headless<'_> {
         let status = match &scene.stage {
             Stage::Waiting(reason) => reason.clone(),
             Stage::Racing => format!("Racing: {}", self.links.to_text()),
+            // At once, since it may now stay for a straggler.
+            Stage::Over(verdict) if verdict.verified => {
+                *self.verdict_told = true;
+                verdict.to_text(&scene.names)
+            }
             _ => return Ok(()),
         };
         if status != self.status_told {

@@ -53,3 +53,22 @@ fn it_takes_the_seat_of_a_first_that_is_frozen_for_good() {
     assert!(said.starts_with("finished") && !said.contains("removed"), "{said}");
     assert_eq!(others.map(Running::ok), [said.clone(), said]);
 }
+
+#[test]
+fn it_is_kept_out_while_the_first_waits_for_the_roster() {
+    let bench = enrol(&[8440, 8441]);
+    let _first = peer(&bench, 0, "");
+    let mut second = bench.start(&second("--announce"));
+    let mut said = [0];
+    let out = second.0.as_mut().unwrap().stdout.as_mut().unwrap();
+    assert_eq!(std::io::Read::read(out, &mut said).unwrap(), 0, "it has announced itself");
+    assert_eq!(second.finish().status.code(), Some(2));
+}
+
+#[test]
+fn it_reports_a_saved_result_though_the_port_is_taken() {
+    let bench = enrol(&[8442, 8443]);
+    let [said, _] = [0, 1].map(|seat| peer(&bench, seat, "--seconds 3")).map(Running::ok);
+    let _lingerer = UdpSocket::bind((host(), 8442)).unwrap();
+    assert_eq!(peer(&bench, 0, "--seconds 3").ok(), said);
+}

@@ -111,3 +111,19 @@ fn nor_does_a_lock_in_a_folder_that_other_users_can_reach() {
         assert!(take(&place, "seat").is_ok());
     });
 }
+
+#[test]
+fn one_that_goes_on_beside_a_frozen_holder_keeps_the_next_waiting_before_its_first_beat() {
+    let place = tempdir().unwrap();
+    let _first = frozen(&own_folder(place.path()).unwrap(), "seat", FROZEN);
+    // As `take`, but it waits for the answer on however busy a machine.
+    let launch = || {
+        let ((answer, answers), (beats, its_beats)) = (channel(), sync_channel(1));
+        let places = [place.path().into()];
+        thread::spawn(move || keep(&places, "seat", true, answer, its_beats));
+        answers.iter().flatten().next().unwrap().map(|()| beats)
+    };
+    let began = now();
+    let _both = [launch().unwrap(), launch().unwrap()];
+    assert!(now() - began >= FROZEN - BEAT, "the third did not wait for the second to freeze");
+}

@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use skidline_league_client::{Call, Signed, save_call};
 use skidline_net::{
-    DataFolder, FileError, RosterFile, if_there, is_there, list_folder, read_or_create_key,
-    read_text, unless_stuck, write_durably,
+    DataFolder, FileError, RosterFile, SeatLock, if_there, is_there, list_folder, read_key,
+    read_or_create_key, read_text, unless_stuck, write_durably,
 };
 use skidline_sync::{Bytes, PublicKey, Roster, SecretKey};
 use skidline_terminal::{say, warn};
@@ -31,7 +31,8 @@ pub struct Folder {
     pub league: PublicKey,
     /// The folder of each race that earlier processes were called to, oldest first.
     pub races: Vec<PathBuf>,
-    _lock: File,
+    /// `None` beside a process that is frozen.
+    lock: Option<File>,
 }
 
 impl Folder {
@@ -48,9 +49,8 @@ impl Folder {
         let about_the_folder = || format!("data folder {}", data.display());
         let (lock, key, pinned) = within(OPENING, move || {
             let lock = lock(&its)?;
-            let lock =
-                lock.context("another process is in a league with this key: give another --data")?;
-            let key = read_or_create_key(&its.join("player.key"))?;
+            let key = its.join("player.key");
+            let key = if lock.is_some() { read_or_create_key(&key) } else { read_key(&key) }?;
             let pinned = if_there(&its_pin, read_text(&its_pin)).transpose();
             Ok((
                 lock,
@@ -80,7 +80,21 @@ impl Folder {
         let races = unless_stuck(OPENING, move || list_folder(&its));
         let mut races = races.map_err(FileError::about("data folder", &path))?;
         races.retain(|it| it.file_name().and_then(|it| it.to_str()).is_some_and(is_a_races_name));
-        Ok(Folder { path, key, league, races, _lock: lock })
+        let folder = Folder { path, key, league, races, lock };
+        ensure!(
+            folder.lock.is_some() || folder.is_of_a_frozen_racer()?,
+            "another process is in a league with this key: give another --data"
+        );
+        Ok(folder)
+    }
+
+    fn is_of_a_frozen_racer(&self) -> Result<bool> {
+        let call = self.unfinished()?.and_then(|it| it.open::<Call>(&self.league));
+        Ok(call.is_some_and(|Call { roster, .. }| {
+            roster
+                .seat_of(&self.key.public())
+                .is_some_and(|seat| SeatLock::is_frozen(&roster, seat))
+        }))
     }
 
     pub fn of(&self, race: &str) -> Result<PathBuf> {

@@ -69,3 +69,16 @@ fn stray_files_and_folders_hide_no_race_to_rejoin() {
     let found = open(data.path(), league.public()).unwrap().unfinished().unwrap();
     assert_eq!(found.unwrap().text, call.text);
 }
+
+#[test]
+fn a_folder_that_another_process_has_opens_only_once_that_is_frozen_in_a_race() {
+    let (data, league) = (tempfile::tempdir().unwrap(), fresh_key());
+    let first = open(data.path(), league.public()).unwrap();
+    let keys = [first.key.public(), fresh_key().public()];
+    let roster = Roster::new("19a", &keys, &[fresh_life(), fresh_life()]).unwrap();
+    let call = Call { roster: roster.clone(), seconds: 3600, entrants: Vec::new() };
+    save_call(&DataFolder::new(first.of("19a").unwrap()), &Signed::seal(&league, &call)).unwrap();
+    assert!(open(data.path(), league.public()).is_err());
+    let _frozen = SeatLock::take(&roster, roster.seat_of(&keys[0]).unwrap(), fresh_life()).unwrap();
+    open(data.path(), league.public()).unwrap();
+}
