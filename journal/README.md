@@ -31,6 +31,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | **Cost** | [upload](upload.md), [packing](packing.md), [cpu](cpu.md), [density](density.md) | What a player pays, and what was saved. |
 | **For a studio** | [api](api.md), [own-game](own-game.md), [engines](engines.md) | The interface, its errors, and Bevy, C and C#. |
 | | [nat](nat.md), [ports](ports.md), [disks](disks.md), [seat-lock](seat-lock.md) | Home routers, Windows and ARM, no disk on a race's threads, and one process in a seat. |
+| | [papers](papers.md) | A read error is never absence, and a paper that the disk has not taken is still handed in. |
 | | [replays](replays.md), [window](window.md) | Replays, the report and the game's window. |
 | | [encryption](encryption.md), [ice](ice.md) | A cipher whose nonce follows from the datagram, and the design of a transport that costs what plain UDP does. |
 | | [webrtc](webrtc.md), [page](page.md) | Data channels with an introducer that can't speak for anyone, and a seat on a page's one thread. |

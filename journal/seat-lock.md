@@ -22,7 +22,7 @@ But nearly every second launch is on the first one's machine, where the two can 
 - **The stamp follows the game, not a timer.** A `Player` stamps only when a refresh has news from the thread that talks. A hung game whose other thread runs on would otherwise bar its own relaunch.
 - **The stamp is the file's time, not its bytes.** So a full disk takes it, and on Windows, where a lock bars reading, it can still be seen.
 - **Two moves, not one.** One can be the last stamp of a process that is going.
-- **The first life is never kept out.** A launch that saw the roster a moment sooner could otherwise bar the only process that can start the race. In that order both run, as before.
+- **The first life is never kept out.** A launch that saw the roster a moment sooner could otherwise bar the only process that can start the race. So a launch that waits for its roster locks its key too ([D238](bugs/D238-a-second-launch-gets-past-the-lock.md)).
 - **A launch that goes on beside a frozen holder stamps too**, and takes the lock when it frees. So a third is kept out.
 - **The folder is the user's own**, with mode 0700, or it is not used. Another user can at worst switch the lock off. On Linux it is in `/dev/shm`, so that it needs no disk and no variable that two launches might not share.
 - **Nothing waits for a disk** for more than half a second. A thread of its own does every call.

@@ -1,6 +1,6 @@
 # D7. A player who hid its address reveals it by the documented rejoin
 
-**State:** fixed, but for a rejoin by the link or another ticket on a disk that tells nothing at all. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 
@@ -21,11 +21,8 @@ A link, or a ticket with no relay, is refused if the disk at least says that the
 Each relay that was trusted is also in the name of an empty file beside the note. So a disk that gives no file's contents, but lists the folder, still has a ticket with another relay refused.
 If it won't list the folder either, but says that there is a note, the name of that ticket's relay is looked up.
 
-## What has no fix
-
-On a disk that says nothing, a process can't tell one who hid from one who never did. To refuse both would break P39, that no stuck disk keeps a player from a race. So one who hid, and who then gives
-the link or another ticket with the same secret, is taken at its word. So it is if the disk says that there is a note, and then answers nothing more.
-A rival gains nothing by this that a ticket with a new secret would not give it, on any disk.
+If the disk says neither whether there is a note nor what is in the folder, a link or a ticket with no relay is refused too. One who never hid can give another `--data`, so no flag is needed.
+A ticket with a relay is still raced behind that relay then, though the disk can't say whether it was trusted.
 
 ## Tests
 
@@ -33,12 +30,12 @@ In `.ci/strangers`, `a_player_who_hid_is_still_hidden_when_it_rejoins` fails on 
 `a_second_ticket_unhides_nobody_whose_note_cannot_be_read` fails on the third.
 `a_second_ticket_unhides_nobody_whose_key_cannot_be_read_either` and `one_who_never_hid_is_let_in_though_the_disk_looks_up_no_note` fail on the fourth. The first of those, with its second relay, fails on the fifth too.
 `a_second_ticket_unhides_nobody_whose_folder_cannot_be_listed` fails on the sixth.
-`a_second_ticket_unhides_nobody_whose_disk_tells_nothing` is expected to fail.
+`a_second_ticket_unhides_nobody_whose_disk_tells_nothing` fails on the seventh.
 
 ## Cost
 
 Everyone who uses that ticket with that data folder hides from then on. A player whose disk can't be read races through the relay, and feeds no spectators. One who hid, and whose disk gives the key but fails both reads, must run `join` again.
-So must one whose note is from before relays had names beside it, if its disk neither reads nor lists.
+So must one whose note is from before relays had names beside it, if its disk neither reads nor lists. One who never hid, and whose data folder tells nothing, needs another to join by a link or with no relay.
 
 ## What failed
 
@@ -48,3 +45,4 @@ or had its own relay trusted from then on. The stored card can't stand in for th
 The fourth took a note that can't be read for one that may not be there. So it let a hider in unhidden, and refused one who never hid.
 The fifth had the relay only in the contents of the notes, so with neither to be read it trusted any ticket's.
 The sixth trusted any relay if the folder could not be listed.
+The seventh took a disk that said nothing for one with no note, so that no stuck disk would keep a player from a race.

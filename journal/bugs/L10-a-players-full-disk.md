@@ -10,11 +10,12 @@ a saved record was never sent by that process, with no warning.
 The league's key was pinned anew at each start, and the lock's file was opened for writing. A read that timed out was taken for "no such file".
 
 ## Fix
-The pin is written only if it differs, and a failure is a warning. A lock's file that can't be written is opened for reading. `Paper::read` gives `None` only if there is no file, and a read that times out is tried again.
+The pin is written only if it differs, and a failure is a warning. A lock's file that is there is opened for reading, since on a frozen disk to open it for writing waits for good.
+The disk has 30 s for the key and the pin, and then `join` ends with an error. `Paper::read` gives `None` only if there is no file, and a read that times out is tried again.
 
 ## Tests
 `players_full_disk` in `tools/league/cases.py`, and `a_paper_that_cannot_be_read_is_not_taken_for_none` in `crates/league/tests/service/keeping.rs`.
-The read-only disk and the slow read were only run by hand.
+`a_lock_that_is_there_is_not_written_to` in `crates/online/src/locker/tests.rs` stands for the frozen disk. That, the read-only disk and the slow read were only run by hand.
 
 ## Cost
-None known. By reading, a disk that is stuck as `join` starts still holds it up, since it needs its key.
+None known.

@@ -1,0 +1,18 @@
+# D237. `join` beside a frozen game was refused its seat
+
+**State:** fixed. **Found by:** a tester.
+
+## How it showed
+It drew a new key, and said that the race had started without it. By reading, `join --league` refused too.
+
+## Cause
+The folder's lock has no heartbeat, and the seat's lock was never asked.
+
+## Fix
+A locked folder is used all the same if its seat's lock is held, and has been frozen for 3 s.
+
+## Tests
+`a_second_launch_has_the_seat_of_a_frozen_guest` in `.ci/strangers`, and `a_folder_that_another_process_has_opens_only_once_that_is_frozen_in_a_race` in `crates/online/src/league/folder/tests.rs`.
+
+## Cost
+Among players who share a folder and give no names, a latecomer can take a frozen seat as it can a dead one (D85).
