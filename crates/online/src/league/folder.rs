@@ -82,19 +82,19 @@ impl Folder {
         races.retain(|it| it.file_name().and_then(|it| it.to_str()).is_some_and(is_a_races_name));
         let folder = Folder { path, key, league, races, lock };
         ensure!(
-            folder.lock.is_some() || folder.is_of_a_frozen_racer()?,
+            folder.lock.is_some() || folder.is_of_a_frozen_racer(),
             "another process is in a league with this key: give another --data"
         );
         Ok(folder)
     }
 
-    fn is_of_a_frozen_racer(&self) -> Result<bool> {
-        let call = self.unfinished()?.and_then(|it| it.open::<Call>(&self.league));
-        Ok(call.is_some_and(|Call { roster, .. }| {
+    fn is_of_a_frozen_racer(&self) -> bool {
+        let call = self.unfinished().and_then(|it| it.open::<Call>(&self.league));
+        call.is_some_and(|Call { roster, .. }| {
             roster
                 .seat_of(&self.key.public())
                 .is_some_and(|seat| SeatLock::is_frozen(&roster, seat))
-        }))
+        })
     }
 
     pub fn of(&self, race: &str) -> Result<PathBuf> {
@@ -107,19 +107,18 @@ impl Folder {
     }
 
     /// The call to a race that an earlier process was in when it crashed, if that may still be running.
-    pub fn unfinished(&self) -> Result<Option<Signed>> {
+    pub fn unfinished(&self) -> Option<Signed> {
         let (races, league) = (self.races.clone(), self.league);
-        let look = move |race: &PathBuf| {
-            running(race, &league).unwrap_or_else(|error| {
-                warn!(
-                    "warning: you can't rejoin the race of {}: {error}",
-                    race.join(CALL).display()
-                );
-                None
-            })
+        let give_up = |path: &Path, error| {
+            warn!("warning: you can't rejoin any race in {}: {error}", path.display());
+            None
         };
-        let found = unless_stuck(OPENING, move || Ok(races.iter().rev().find_map(look)));
-        Ok(found.map_err(FileError::about("data folder", &self.path))?)
+        let look =
+            move |race: &PathBuf| called(race, &league).unwrap_or_else(|it| give_up(race, it));
+        // Nobody is called while it is in a race, so only the latest matters.
+        let latest = unless_stuck(OPENING, move || Ok(races.iter().rev().find_map(look)));
+        let (signed, may_be_on) = latest.unwrap_or_else(|it| give_up(&self.path, it))?;
+        may_be_on.then_some(signed)
     }
 
     /// A disk that fails costs only a warning: the others are waiting.
@@ -151,18 +150,17 @@ fn is_a_races_name(name: &str) -> bool {
     name.chars().all(|it| it.is_ascii_alphanumeric())
 }
 
-/// The call in this folder, if its race may still be running with this seat in it.
-fn running(race: &Path, league: &PublicKey) -> io::Result<Option<Signed>> {
-    let path = race.join(CALL);
-    // To rejoin a race that is over does no harm.
-    if is_there(&race.join(OVER)).unwrap_or(false) {
-        return Ok(None);
-    }
+/// The call to the race that this folder is named for, and whether that may still be running with this seat in it.
+fn called(race: &Path, league: &PublicKey) -> io::Result<Option<(Signed, bool)>> {
+    let (path, name) = (race.join(CALL), race.file_name().unwrap_or_default().to_string_lossy());
     let Some(json) = if_there(&path, fs::read(&path))? else { return Ok(None) };
     let signed: Signed = serde_json::from_slice(&json)?;
-    let Some(call) = signed.open::<Call>(league) else { return Ok(None) };
+    let call = signed.open::<Call>(league).filter(|it| name.starts_with(it.roster.race()));
+    let Some(call) = call else { return Ok(None) };
     let age = path.metadata()?.modified()?.elapsed().unwrap_or_default();
-    Ok((age < 2 * Duration::from_secs(call.seconds.into()) + SLACK).then_some(signed))
+    // To rejoin a race that is over costs only time.
+    let is_over = is_there(&race.join(OVER)).unwrap_or(false);
+    Ok(Some((signed, !is_over && age < 2 * Duration::from_secs(call.seconds.into()) + SLACK)))
 }
 
 #[cfg(all(test, unix))]

@@ -66,7 +66,7 @@ fn stray_files_and_folders_hide_no_race_to_rejoin() {
     for name in ["Archive.zip", "notes", "backup/over"] {
         fs::write(races.join(name), "").unwrap();
     }
-    let found = open(data.path(), league.public()).unwrap().unfinished().unwrap();
+    let found = open(data.path(), league.public()).unwrap().unfinished();
     assert_eq!(found.unwrap().text, call.text);
 }
 
@@ -81,4 +81,18 @@ fn a_folder_that_another_process_has_opens_only_once_that_is_frozen_in_a_race() 
     assert!(open(data.path(), league.public()).is_err());
     let _frozen = SeatLock::take(&roster, roster.seat_of(&keys[0]).unwrap(), fresh_life()).unwrap();
     open(data.path(), league.public()).unwrap();
+}
+
+#[test]
+fn no_race_is_looked_at_once_a_later_one_has_been_called() {
+    let (data, league) = (tempfile::tempdir().unwrap(), fresh_key());
+    let races = data.path().join(format!("league-{:?}", league.public()));
+    for name in ["19a", "19b"] {
+        let keys = [fresh_key().public(), fresh_key().public()];
+        let roster = Roster::new(name, &keys, &[fresh_life(), fresh_life()]).unwrap();
+        let call = Signed::seal(&league, &Call { roster, seconds: 3600, entrants: Vec::new() });
+        save_call(&DataFolder::new(races.join(name)), &call).unwrap();
+    }
+    fs::write(races.join("19b").join(OVER), "").unwrap();
+    assert!(open(data.path(), league.public()).unwrap().unfinished().is_none());
 }
