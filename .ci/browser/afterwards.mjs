@@ -144,9 +144,22 @@ export async function nativeFillsGap() {
   await enabled(tab, "save-replay");
 }
 
+/** Native guests of a tab can feed spectators, and fill its gap. */
+export async function nativeGuests() {
+  const tab = await Tab.open("Host", await chromium(), SMALL);
+  await tab.enter(`${await serve()}/#players=3&seconds=15&bot`);
+  const link = await tab.link();
+  const [guest] = ["Ann", "Bob"].map((name) => native(name, ["join", link, "--races=2", "--feed"]));
+  assert.equal(await guest.says(/nobody can watch|#follow=/), "#follow=");
+  await tab.shows(240);
+  await tab.away(() => sleep(5000));
+  await tab.reaches("over");
+  await enabled(tab, "save-replay");
+}
+
 /** A spectator who reloads when no feed is left still has the result, and the way to the next race. */
 export async function seenAgain() {
-  const hosting = native("host", ["host", "--no-relay", "--players=2", "--seconds=15", "--feed"]);
+  const hosting = native("host", ["host", "--no-relay", "--players=2", "--seconds=15", "--races=2", "--feed"]);
   const tab = await Tab.open("Fan", await chromium(), SMALL);
   await tab.page.goto(await hosting.says(/http:\S+#follow=\S+/));
   await tab.reaches("waiting");
@@ -154,6 +167,7 @@ export async function seenAgain() {
   await tab.reaches("seen");
   const seen = async () => [await tab.text("#text"), await tab.text("#names"), await tab.save("result"), await tab.save("roster")];
   const before = await seen();
+  hosting.child.kill("SIGKILL");
   await hosting.exited;
   await tab.page.reload();
   await tab.reaches("seen");

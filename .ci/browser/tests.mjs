@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nextEvening, oldTabs, secondLobby, seenAgain } from "./afterwards.mjs";
+import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nativeGuests, nextEvening, oldTabs, secondLobby, seenAgain } from "./afterwards.mjs";
 import { setClocks, sleepers } from "./clocks.mjs";
 import { figures } from "./figures.mjs";
 import { gapStays, tabsAlone, thumb } from "./keeping.mjs";
@@ -587,6 +587,7 @@ const tests = {
   hidden_finish: hiddenFinish,
   last_screen: lastScreen,
   native_fills_gap: nativeFillsGap,
+  native_guests: nativeGuests,
   seen_again: seenAgain,
   next_evening: nextEvening,
   old_tabs: oldTabs,

@@ -565,7 +565,8 @@ impl Racer {
         match &mut self.room {
             Some(room) => room.reopen(me),
             None if is_host => {
-                self.room = Some(Room::new(link.secret, me, *expected, *seconds, None))
+                let introducer = Some(link.introducer.clone());
+                self.room = Some(Room::new(link.secret, me, *expected, *seconds, introducer))
             }
             None => visit = Some(self.visit(life)?),
         }
