@@ -67,6 +67,7 @@ pub async fn note(database: &Database, door: &Door, hearing_ms: i64) -> Result<U
     let mut transaction = database.begin().await?;
     let gap =
         the_row(transaction.select(&format!("{LAST_NOTE} FOR UPDATE"), []).await?)?.up_at..now;
+    let last = Uptime { up_at: gap.start.min(last.up_at), ..last };
     let sql = "UPDATE races SET due = $2 + CASE WHEN due < $1 + $3 THEN due - $1 ELSE $3 END WHERE $1 < $2 AND id IN
         (SELECT id FROM races WHERE state = 'reported' AND due > $1 AND due < $2 + $3 ORDER BY id FOR UPDATE)";
     transaction.run(sql, [gap.start, gap.end, hearing_ms].map(Into::into)).await?;
@@ -92,10 +93,11 @@ async fn write(
                 WHEN down_until = $4 THEN $1
                 WHEN up_at < $2 - {GAP_MS} AND $5 < $2 THEN $2
                 WHEN down_until < $5 THEN $5 ELSE down_until END
-        RETURNING up_at, down_until"
+        WHERE up_at >= $6 RETURNING up_at, down_until"
     );
-    let times = [now, opened, up_at, down_until, server_changed].map(Into::into);
-    the_row(connection.select(&sql, times).await?)
+    let times = [now, opened, up_at, down_until, server_changed, last.up_at].map(Into::into);
+    // If the notes have gone back since `last`, the next one sees to that gap.
+    Ok(connection.select(&sql, times).await?.pop().unwrap_or(*last))
 }
 
 fn the_row(mut rows: Vec<Uptime>) -> Result<Uptime> {

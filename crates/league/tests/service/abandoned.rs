@@ -469,14 +469,14 @@ async fn a_duel_with_no_checkpoint_is_noted_as_abandoned_only_if_both_raced() {
     }
 }
 
-/// An hour's hearing has ten minutes to go when the league goes down for twenty. It then has just those ten.
+/// An hour's hearing has thirty minutes to go when the league goes down for twenty. It then has just those thirty.
 #[tokio::test]
 async fn a_hearing_adds_up_the_time_in_which_the_league_was_up() {
     let field = Field::open("--hearing 3600").await;
     let race = field.race().await;
     report(&field, &race, "7", 120, "76543210").await;
     let now = field.copies[0].now_ms();
-    let (down_at, due) = (now - 1_200_000, now - 600_000);
+    let (down_at, due) = (now - 1_200_000, now + 600_000);
     field
         .sql(&format!(
             "BEGIN; UPDATE league SET up_at = {down_at}; UPDATE races SET due = {due}; COMMIT"
@@ -486,8 +486,12 @@ async fn a_hearing_adds_up_the_time_in_which_the_league_was_up() {
     field.until_found(&format!("SELECT id FROM league WHERE up_at > {later}")).await;
     let page = field.page(&race).await;
     assert_eq!(page.state, RaceState::Reported);
-    assert!((now..=field.copies[0].now_ms()).contains(&(page.due - 600_000)), "{}", page.due - now);
-    field.sql("UPDATE races SET due = due - 600000").await;
+    assert!(
+        (now..=field.copies[0].now_ms()).contains(&(page.due - 1_800_000)),
+        "{}",
+        page.due - now
+    );
+    field.sql("UPDATE races SET due = due - 1800000").await;
     field.until_rated(&race).await;
 }
 
