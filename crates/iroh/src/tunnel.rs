@@ -27,7 +27,6 @@ const STRANGERS: usize = 64;
 /// As long as iroh waits for a relay.
 const PATIENCE: Duration = Duration::from_secs(10);
 const LOOKUP: Duration = Duration::from_secs(3);
-const MOST_REMEMBERED: usize = 4;
 /// The time between two dials, and how long each has.
 const REDIAL: Duration = Duration::from_millis(250);
 const DIAL: Duration = Duration::from_millis(1500);
@@ -51,9 +50,11 @@ struct Addresses {
 /// Where the relays are. A name can't be looked up while the line is down, which is just when iroh dials.
 struct Directory {
     resolver: DnsResolver,
-    /// The addresses that each host and port had when it last answered.
-    last: Mutex<HashMap<(String, u16), Vec<SocketAddr>>>,
+    /// For each host and port, those of the last lookups that found any.
+    last: Mutex<HashMap<(String, u16), Finds>>,
 }
+
+type Finds = watch::Sender<Vec<SocketAddr>>;
 
 /// Tells of the first connection after an outage. Whatever was sent until then is lost.
 #[derive(Default)]
@@ -111,8 +112,8 @@ async fn serve(
 ) -> Option<()> {
     let (mut from_near, mut to_near) = tokio::io::split(near);
     let server = server_of(head.split(' ').nth(1)?)?;
-    let mut relay = resolve(&server, &directory.resolver, LOOKUP);
-    relay.known.extend(directory.last.lock().await.get(&server).into_iter().flatten());
+    let last = directory.last.lock().await.entry(server.clone()).or_default().clone();
+    let mut relay = resolve(&server, &directory.resolver, LOOKUP, last);
     let reach = async {
         let far = relay.connect().await?;
         if !head.starts_with("CONNECT ") {
@@ -123,8 +124,6 @@ async fn serve(
     };
     let mut far = timeout(PATIENCE, reach).await.ok()??;
     let ends = ends_of(&far)?;
-    let best = relay.known.iter().copied().take(MOST_REMEMBERED).collect();
-    directory.last.lock().await.insert(server, best);
     if mending.is_due.swap(false, Relaxed) {
         mending.done.notify_waiters();
     }
@@ -236,21 +235,52 @@ fn server_of(target: &str) -> Option<(String, u16)> {
     Some((host.into(), port))
 }
 
-/// Each family has a lookup of its own, since some resolvers never answer for one.
-fn resolve(server: &(String, u16), resolver: &DnsResolver, patience: Duration) -> Addresses {
+/// Each family has a lookup of its own, since some resolvers never answer for one. If neither soon finds any, the `last` will do.
+fn resolve(
+    server: &(String, u16),
+    resolver: &DnsResolver,
+    patience: Duration,
+    last: Finds,
+) -> Addresses {
     let (host, port) = (&server.0, server.1);
     let (mut lookups, at) = (JoinSet::new(), move |ip| SocketAddr::new(ip, port));
     if let Ok(ip) = host.trim_matches(['[', ']']).parse() {
-        lookups.spawn(async move { vec![at(ip)] });
-    } else {
-        let [v4, v6] = [(); 2].map(|()| (resolver.clone(), host.to_owned()));
-        lookups.spawn(async move {
-            v4.0.lookup_ipv4(v4.1, patience).await.into_iter().flatten().map(at).collect()
-        });
-        lookups.spawn(async move {
-            v6.0.lookup_ipv6(v6.1, patience).await.into_iter().flatten().map(at).collect()
-        });
+        return Addresses { known: vec![at(ip)], lookups };
     }
+    let fresh = Finds::default();
+    for is_ipv4 in [true, false] {
+        let (resolver, host, fresh, last) =
+            (resolver.clone(), host.clone(), fresh.clone(), last.clone());
+        // It outlives the connection, which whoever has an old address now may end at once.
+        let lookup = tokio::spawn(async move {
+            let found: Vec<_> = match is_ipv4 {
+                true => resolver
+                    .lookup_ipv4(host, patience)
+                    .await
+                    .into_iter()
+                    .flatten()
+                    .map(at)
+                    .collect(),
+                false => resolver
+                    .lookup_ipv6(host, patience)
+                    .await
+                    .into_iter()
+                    .flatten()
+                    .map(at)
+                    .collect(),
+            };
+            if !found.is_empty() {
+                fresh.send_modify(|it| it.extend(&found));
+                last.send_replace(fresh.borrow().clone());
+            }
+            found
+        });
+        lookups.spawn(async { lookup.await.unwrap_or_default() });
+    }
+    lookups.spawn(async move {
+        sleep(REDIAL).await;
+        if fresh.borrow().is_empty() { last.borrow().clone() } else { Vec::new() }
+    });
     Addresses { known: Vec::new(), lookups }
 }
 

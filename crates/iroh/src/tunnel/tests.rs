@@ -41,7 +41,7 @@ impl Resolver for HalfDeaf {
 
 async fn reach(port: u16, ips: Vec<Ipv4Addr>) -> Option<TcpStream> {
     let resolver = DnsResolver::custom(HalfDeaf(ips));
-    let mut relay = resolve(&("relay.test".into(), port), &resolver, 2 * LONG);
+    let mut relay = resolve(&("relay.test".into(), port), &resolver, 2 * LONG, Finds::default());
     timeout(LONG, relay.connect()).await.expect("it still waits")
 }
 
@@ -142,15 +142,13 @@ async fn a_relay_whose_address_has_died_is_reached_at_its_other() {
     timeout(LONG, until_it_hangs_up).await.expect("it keeps to the dead address");
 }
 
-/// Knows the relay until the network goes down.
+/// Gives the address that it has just now, if any.
 #[derive(Clone, Debug, Default)]
-struct Fickle {
-    is_down: Arc<AtomicBool>,
-}
+struct Fickle(Arc<std::sync::Mutex<Option<Ipv4Addr>>>);
 
 impl Resolver for Fickle {
     fn lookup_ipv4(&self, name: String) -> Answer<Ipv4Addr> {
-        let found = (!self.is_down.load(Relaxed)).then_some(Ipv4Addr::LOCALHOST);
+        let found = *self.0.lock().unwrap();
         HalfDeaf(found.into_iter().collect()).lookup_ipv4(name)
     }
 
@@ -169,28 +167,52 @@ impl Resolver for Fickle {
     }
 }
 
-/// If the proxy hung up, iroh would back off for longer than the rejoin window.
-#[tokio::test]
-async fn a_relay_is_dialled_where_it_last_was_while_its_name_cannot_be_looked_up() {
-    let (relay, names) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Fickle::default());
+/// Answers every call with `byte`, and gives its port.
+async fn answer_with(byte: u8, at: (Ipv4Addr, u16)) -> u16 {
+    let relay = TcpListener::bind(at).await.unwrap();
     let port = relay.local_addr().unwrap().port();
-    let url = open(DnsResolver::custom(names.clone()), Arc::default()).await.unwrap();
-    let (login, proxy) = url.trim_start_matches("http://").split_once('@').unwrap();
-    let pass = data_encoding::BASE64.encode(login.as_bytes());
     tokio::spawn(async move {
         let mut calls = Vec::new();
         while let Ok((mut far, _)) = relay.accept().await {
-            let _a_spare_dial = far.write_u8(7).await;
+            let _a_spare_dial = far.write_u8(byte).await;
             calls.push(far);
         }
     });
-    for path in ["ping", "relay"] {
-        let head = format!(
-            "GET http://relay.test:{port}/{path} HTTP/1.1\r\nProxy-Authorization: Basic {pass}\r\n\r\n"
-        );
-        let mut near = TcpStream::connect(proxy).await.unwrap();
-        near.write_all(head.as_bytes()).await.unwrap();
-        assert_eq!(near.read_u8().await.expect(path), 7);
-        names.is_down.store(true, Relaxed);
+    port
+}
+
+async fn first_byte(proxys_url: &str, port: u16) -> u8 {
+    let (login, proxy) = proxys_url.trim_start_matches("http://").split_once('@').unwrap();
+    let pass = data_encoding::BASE64.encode(login.as_bytes());
+    let head = format!(
+        "GET http://relay.test:{port}/ HTTP/1.1\r\nProxy-Authorization: Basic {pass}\r\n\r\n"
+    );
+    let mut near = TcpStream::connect(proxy).await.unwrap();
+    near.write_all(head.as_bytes()).await.unwrap();
+    near.read_u8().await.unwrap()
+}
+
+/// If the proxy hung up, iroh would back off for longer than the rejoin window.
+#[tokio::test]
+async fn a_relay_is_dialled_where_it_last_was_while_its_name_cannot_be_looked_up() {
+    let (port, names) = (answer_with(7, (Ipv4Addr::LOCALHOST, 0)).await, Fickle::default());
+    let url = open(DnsResolver::custom(names.clone()), Arc::default()).await.unwrap();
+    for found in [Some(Ipv4Addr::LOCALHOST), None] {
+        *names.0.lock().unwrap() = found;
+        assert_eq!(first_byte(&url, port).await, 7);
     }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_relay_that_has_moved_is_found_though_its_old_address_still_answers() {
+    let (old, new) = (Ipv4Addr::LOCALHOST, Ipv4Addr::new(127, 0, 0, 2));
+    let (port, names) = (answer_with(1, (old, 0)).await, Fickle::default());
+    answer_with(2, (new, port)).await;
+    let url = open(DnsResolver::custom(names.clone()), Arc::default()).await.unwrap();
+    for found in [old, new] {
+        *names.0.lock().unwrap() = Some(found);
+        first_byte(&url, port).await;
+    }
+    assert_eq!(first_byte(&url, port).await, 2);
 }
