@@ -9,7 +9,7 @@ A seat quit in an outage, and another was paused for a second at the finish. The
 A suspended leaver goes by being called unheard. That stopped whenever the rest needed it, and after the last frame one such moment closed its window. It also came back if its coasting kart crossed the line ([W16](W16-crossed-while-out-and-left.md)).
 
 ## Fix
-It is called unheard whether it is needed or not: it stays and votes, and the log resumes it if frames stand still. If that is after the last frame, its first input says that it has left, and the log removes it before the end (`policy/proposals.rs::late_leaves`). Only a crossing from before the quit is a place to lose.
+It is called unheard whether it is needed or not: it stays and votes, and the log resumes it if frames stand still. If that is after the last frame, its first input says that it has left, and the log removes it before the end (`policy/proposals.rs::late_removals`). Only a crossing from before the quit is a place to lose.
 
 ## Tests
 The W20 rows of `crates/lab/tests/bugs/table.rs`. The first two kept the quitter on 8 seeds of 8, and now on none of 20.

@@ -215,6 +215,12 @@ impl History {
             } else if roll.active().contains(seat) && !roll.has_raced(seat) {
                 // Its first input says whether one that is back has left.
                 frame + 1
+            } else if roll.active().contains(seat)
+                && roll.left(seat).is_none()
+                && frame < heard_from
+            {
+                // It may have signed these inputs ahead, and died before the finish.
+                frame + 1
             } else {
                 return Some(frame);
             };
