@@ -3,7 +3,7 @@
 **State:** open. **Found by:** a review.
 
 ## How it showed
-It passes X7, R80, R81, W313, R327 and W24.
+It passes X7, R227, R81, W313, R327 and W24.
 
 ## Cause
 Where an excuse applies, it demands nothing and does not say so.

@@ -24,3 +24,11 @@ Only a peer that never gives up, or a clock outside the race, would do.
 
 ## Cost
 One more reading of a clock in each call. A peer whose date is set forward by over 44 s takes that for a long standstill. It then won't time out a seat that is away, or dies in the next 4 s, and the result is lost if the rest are no quorum without it ([X7](X-no-fix.md)). Its trace is ahead by the step, and a feed that it holds back goes out that much sooner, once.
+
+These are 10 simulated races each, of four seats for 20 s. Before, a step of the date did nothing.
+
+| the step | results | stall of that seat |
+|---|---|---|
+| 60 s at one seat | 10 | 0.6% |
+| 2 s at every seat | 10 | 0.1% |
+| 60 s at one seat, a second after another has died | 0 | 0.5% |

@@ -21,4 +21,4 @@ Nor does the rule wait for a leaver, or cover a frame that a suspended seat sett
 The W314 row of `crates/lab/tests/bugs/table.rs` failed on 15 seeds of 20, and now on none. `nor_do_the_last_two_among_eight` in `crates/sync/src/node/tests/proposals.rs` is expected to fail.
 
 ## Cost
-A result is given up for safety. If the second dies before the third has caught up, two of three have restarted at once, and there is none ([X3](X-no-fix.md)).
+A result is given up for safety. If the second dies before the third has caught up, two of three have restarted at once, and there is none ([X3](X-no-fix.md)). The race above had a result on 17 seeds of 20, and now on none.

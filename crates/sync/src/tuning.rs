@@ -30,7 +30,8 @@ const _: () = {
 /// How far the race clock, and the button with it, runs on through a stall before it marks time.
 pub const CLOCK_LEAD: i32 = 60;
 /// The history runs at most this far ahead of the physics, since it keeps every frame between.
-pub const MOST_UNPLAYED: i32 = 1024;
+/// After a long fetch it must reach the newest certificate, or no frame stands and the physics never starts.
+pub const MOST_UNPLAYED: i32 = MOST_AHEAD - CLOCK_LEAD;
 /// Inputs further ahead of the decided frame are not stored.
 pub const MOST_AHEAD: i32 = 60 * FRAMES_PER_SECOND;
 /// Settled frames keep their rolls this long, to search for forks and to see what a strike undoes.

@@ -4,11 +4,8 @@
 //! A race belongs here only if it fails on most seeds, or any change of timing would flip its test. `SEEDS=N` counts them.
 
 use skidline_lab::figures::Figure::{self, LagMedianFrames, SkipPercent, StallPercent};
-use skidline_lab::plan::Plan;
 use skidline_lab::search;
 use skidline_lab::seed::Seed;
-use skidline_lab::sim::Sim;
-use skidline_lab::trace::Entry;
 
 use crate::demand::Demand::{self, *};
 use crate::race::Reproducer;
@@ -43,6 +40,12 @@ macro_rules! known {
 }
 
 known! {
+    #[ignore = "takes many seconds"]
+    a_seat_races_again_after_a_fetch_of_over_a_minute, "known issue R81":
+        "a-fetch-of-over-a-minute" => Races(2, 15);
+    #[ignore = "takes many seconds"]
+    a_long_log_keeps_no_restarted_seat_out, "known issue R422":
+        "a-restart-behind-a-long-log" => BackWithin(1, 420);
     a_quitter_is_last_though_a_liar_calls_it_heard, "known issue W46":
         "a-quitter-and-a-liar-among-five" => Removes(4),
         "a-quitter-and-a-liar-among-four" => Removes(3);
@@ -171,9 +174,6 @@ known! {
         "a-restart-loses-its-second-link" => ResultFor(&[0]);
     a_crash_at_an_admission_costs_no_result, "known issue R305":
         "a-crash-at-an-admission" => ResultFor(&[0]);
-    a_sleeper_that_quits_as_it_wakes_costs_no_result, "known issue R80":
-        "a-sleeper-that-quits-denies-the-result" => ResultFor(&[0, 1]),
-        "a-sleeper-of-eight-quits" => ResultFor(&[5]);
     a_death_after_a_long_lobby_costs_no_result, "known issue X7":
         "a-cut-lobby-and-a-death" => ResultFor(&[1]),
         "a-long-lobby-and-a-death" => ResultFor(&[1]);
@@ -211,23 +211,9 @@ known! {
 }
 
 #[test]
-#[should_panic(expected = "known issue R81")]
-fn a_seat_races_again_after_a_long_fetch() {
-    let races_again = |state_bytes| {
-        let mut scenario = Reproducer::load("a-fetch-of-half-a-minute").scenario;
-        scenario.game.state_bytes = state_bytes;
-        let record = Sim::new(&Plan::new(scenario, Seed(1))).finish().record;
-        let mut entries = record.traces.0[0].iter().map(|line| &line.entry);
-        entries.any(|it| matches!(it, Entry::Settle { frame, inputs, .. } if frame.0 > 600 && inputs.0[2].is_some()))
-    };
-    assert!(races_again(1_000_000));
-    assert!(races_again(2_000_000), "known issue R81");
-}
-
-#[test]
 #[should_panic(expected = "known issue C334")]
 fn the_checker_does_not_pass_a_race_that_lost_its_result_to_one_leave() {
-    let race = Reproducer::load("a-sleeper-that-quits-denies-the-result").run(0);
+    let race = Reproducer::load("a-leave-in-a-long-cut").run(0);
     assert!(race.results().is_empty());
     assert!(Checked.flaw(&race).is_some(), "known issue C334");
 }

@@ -50,6 +50,9 @@ pub const ROWS: &[Row] = &[
     row("W207", "fork-of-the-twelfth-seat", &[Void]),
     row("W314", "two-restarts-and-a-deaf-third", &[SettledIsFinal]),
     row("W315", "paced-backlog-hides-a-standstill", &[Keeps(&[0])]),
+    row("R80", "a-sleeper-that-quits-denies-the-result", &[ResultFor(&[0, 1])]),
+    row("R80", "a-sleeper-of-eight-quits", &[ResultFor(&[5])]),
+    row("R81", "a-fetch-of-forty-seconds", &[Races(2, 15)]),
     row("R232", "a-stick-and-an-outage-at-40-ms", &[BackWithin(0, 300)]),
     // A seat that comes back from behind a full uplink costs no other an input.
     row(
