@@ -45,7 +45,7 @@ Each of these is a false alarm, and an expected failure in `crates/lab/tests/bug
 | `one-thread-at-133-ms` | A longer delay on a good line | With the waits for each refresh, that line is beyond the allowance. With a thread for the network it is not flagged |
 | `both-rivals-silent-at-once` | The same | Both rivals were silent at once, which no seat can tell from a gap in its own line. The README says so of the input delay. In the searched race one was dead, and the other's line failed for a moment |
 | `winner-quits-and-the-result-is-slow` | A quitter that is not removed | It won in frame 470, and had signed up to 473 when it quit, so no removal is owed, though only frame 439 was settled then: that is [X12](X-no-fix.md). A leaver is removed 30 frames later, which was after the last. A stall and another seat's window then put the result off for 17 s, and the checker allows 15, since it can't see who has crossed |
-| `finish-waits-for-a-seat-that-dies-twice` | Giving up after 51 s | For the 9 s before that the quorum could only wait for a missed seat. The checker counts such a wait only until that seat is first back |
+| `finish-waits-for-a-seat-that-dies-twice` | Giving up after 51 s | For the 9 s before that the quorum could only wait for a missed seat. The checker counts such a wait only until that seat is first back. It still does, but since [W421](W421-dead-before-the-finish.md) a window runs in that wait, the peer gives up later, and this race passes |
 
 One more was once listed here, and is no false alarm: one liar among five or seven, and a cut, can have both sides settle. It stays flagged, as X5.
 

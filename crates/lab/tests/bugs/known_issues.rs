@@ -156,8 +156,6 @@ known! {
         "both-rivals-silent-at-once" => Checked;
     the_checker_demands_no_removal_of_a_winner_who_quit, "known issue C4":
         "winner-quits-and-the-result-is-slow" => Checked;
-    the_checker_counts_all_of_the_wait_at_the_finish, "known issue C4":
-        "finish-waits-for-a-seat-that-dies-twice" => Checked;
     a_leave_in_a_long_cut_costs_no_result, "known issue R227":
         "a-leave-in-a-long-cut" => ResultFor(&[1]);
     a_leave_beside_a_seat_with_no_vote_costs_no_result, "known issue R228":

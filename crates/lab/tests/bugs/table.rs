@@ -349,6 +349,7 @@ pub const ROWS: &[Row] = &[
     row("C4", "delayed-and-then-paused", &[]),
     row("C4", "deaf-while-the-finish-waits", &[ResultFor(&[1, 6])]),
     row("C4", "only-relay-lies", &[]),
+    row("C4", "finish-waits-for-a-seat-that-dies-twice", &[]),
     row("C4", "glitch-runs-past-the-finish", &[]),
     row("C4", "return-behind-a-lost-seat", &[]),
     row("C4", "half-restart-while-the-finish-waits", &[]),
