@@ -33,7 +33,7 @@ pub struct Swap {
     endpoint: Endpoint,
     rivals: Vec<PublicKey>,
     own: Vec<u8>,
-    /// The rivals whose files it has yet to get, with the next to be asked first.
+    /// The rivals whose files it has yet to get.
     sources: Vec<Source>,
     /// Those that it keeps a link to, and when each last spoke.
     linked: BTreeMap<PublicKey, Time>,
@@ -52,13 +52,10 @@ struct Source {
 }
 
 impl Swap {
-    /// `own` is this seat's result and then its inputs, or nothing. Bots take no part.
+    /// `own` is this seat's result and then its inputs, or nothing.
     pub fn open(card: &Card, introducer: &str, key: SecretKey, own: Vec<u8>) -> Option<Swap> {
-        let people = card.players.iter().filter(|it| !it.bot).map(|it| it.key);
-        let (me, rivals): (Vec<_>, Vec<_>) = people.partition(|it| *it == key.public());
-        if me.is_empty() || rivals.is_empty() {
-            return None;
-        }
+        let rivals =
+            card.players.iter().map(|it| it.key).filter(|it| *it != key.public()).collect();
         let meeting = Meeting::new(introducer, format!("{}-replay-{}", card.room(), card.heat));
         let (endpoint, now) = (Endpoint::open(key, &meeting).ok()?, now());
         let (sources, linked) = Default::default();
@@ -103,11 +100,13 @@ impl Swap {
                 Err(_) => {}
             }
         }
-        // In turn, so that a rival who is slow holds up no other.
-        if let Some(at) = self.sources.iter().position(|it| self.endpoint.is_linked(&it.key)) {
-            let ask = Message::Ask(self.sources[at].wanted());
-            self.send(&self.sources[at].key, &ask);
-            self.sources.rotate_left(at + 1);
+        // All at once, since any of them may be slow, have a gap of its own, or be about to exit.
+        for at in 0..self.sources.len() {
+            let key = self.sources[at].key;
+            if self.endpoint.is_linked(&key) {
+                let ask = Message::Ask(self.sources[at].wanted());
+                self.send(&key, &ask);
+            }
         }
         None
     }
