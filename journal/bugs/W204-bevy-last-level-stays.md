@@ -20,6 +20,7 @@ In the app's world, a session that replaces another gets none of its entities. `
 | Move each game's level out and in | It takes unsafe code, as a level's types are unknown. |
 | A new world at every load | The check would no longer find an unregistered count that seldom matters. |
 | A new world at loads 1, 2, 4, 8 and so on | Tried. It missed that count too: `a_count_that_is_not_registered_is_found_though_it_seldom_matters`. |
+| A new world at any second load | Tried. A tester found that it froze a real race at its second rejoin, for as long as the level takes: `no_rejoin_builds_the_level_again`. |
 
 Bevy has no way to reset a `Local`, or the order of an unsorted query. A game may depend on neither, as before.
 

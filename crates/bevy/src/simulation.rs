@@ -163,9 +163,10 @@ impl Simulation {
         frame: Frame,
         inputs: impl Resource,
     ) -> Arc<Snapshot> {
-        // `check_determinism` loads on every frame. A new world at the second load lets it find a level
+        // Only `check_determinism` loads before frames 0 and 1. A new world then lets it find a level
         // that is made in frame 0, which a process that rejoins would lack.
-        if !Arc::ptr_eq(&self.constants, constants) || state.loaded && self.loads == 1 {
+        let is_checked = state.loaded && (self.loads, frame) == (1, Frame(1));
+        if !Arc::ptr_eq(&self.constants, constants) || is_checked {
             self.set_up(constants);
         }
         if state.loaded {

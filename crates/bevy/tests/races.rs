@@ -94,3 +94,17 @@ fn a_leaver_keeps_its_race_while_the_next_one_runs() {
         }
     }
 }
+
+#[test]
+fn no_rejoin_builds_the_level_again() {
+    let (built, builds) = std::sync::mpsc::channel();
+    let mut app = App::new();
+    app.add_systems(RollbackStartup, move || built.send(()).unwrap());
+    let mut game = RollbackGame::<bool>::new(app.world_mut(), 2);
+    let (start, mut saved) = (game.start(), Vec::new());
+    game.save(&start, &mut saved);
+    for frame in [0, 121, 241].map(Frame) {
+        game.step(&mut game.load(&saved).unwrap(), frame, &[None; 2]);
+    }
+    assert_eq!(builds.try_iter().count(), 1);
+}
