@@ -23,3 +23,5 @@ A list of the machine's addresses twice a second.
 
 ## What failed
 The first rule gave a path up when an address that had never been heard turned up on a silent link. One that answered before the silence was a second old was missed for good.
+The second gave an address up for good, and a tester brought it back. `a_link_follows_either_end_to_each_new_address_and_back` in `connection/tests.rs` shows that.
+It also watched the path by which data came, and so went on sending to an address that the other end had left.

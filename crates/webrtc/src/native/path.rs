@@ -11,8 +11,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 /// The path in use has this long to follow another out of an outage. Each end checks it once a second.
 const GRACE: Duration = Duration::from_millis(1500);
 
-/// A datagram's source and destination.
-pub type Ends = [SocketAddr; 2];
+/// The other end's address, and this end's.
+type Ends = [SocketAddr; 2];
 
 #[derive(Default)]
 pub struct Path {
@@ -23,10 +23,17 @@ pub struct Path {
 }
 
 impl Path {
-    /// Gives the addresses that this shows to be gone.
-    pub fn handle_datagram(&mut self, now: Instant, ends: Ends, bytes: &[u8]) -> Vec<SocketAddr> {
+    /// The path in use is the one that this end sends on. The other end may have left it already.
+    pub fn handle_transmit(&mut self, now: Instant, ends: Ends, bytes: &[u8]) {
         let is_data = bytes.first().is_some_and(|first| DTLS.contains(first));
-        if is_data || self.in_use.is_some_and(|(its, _)| its == ends) {
+        if is_data && self.in_use.is_none_or(|(its, _)| its != ends) {
+            *self = Path { in_use: Some((ends, now)), outlived: None };
+        }
+    }
+
+    /// Gives the addresses that this shows to be gone.
+    pub fn handle_datagram(&mut self, now: Instant, ends: Ends) -> Vec<SocketAddr> {
+        if self.in_use.is_some_and(|(its, _)| its == ends) {
             *self = Path { in_use: Some((ends, now)), outlived: None };
         } else if let Some((old, heard)) = self.in_use
             && now - heard >= SILENCE

@@ -116,3 +116,42 @@ fn a_link_that_was_cut_carries_again_before_its_race_is_given_up() {
         assert!(run(&mut ends, wait - cut, false), "it is still silent after a cut of {cut:?}");
     }
 }
+
+/// Gives two honest ends these addresses for 6 s, and says whether both then hear the other.
+fn talk_at(ends: &mut [Str0m; 2], addresses: [SocketAddr; 2]) -> bool {
+    let mut heard = [0; 2];
+    for step in 0..600 {
+        feigned::pass(Duration::from_millis(10));
+        for (from, to) in [(0, 1), (1, 0)] {
+            ends[from].tick(&[Candidate::host(addresses[from], "udp").unwrap()]);
+            ends[from].send(Some(b"input"));
+            for it in ends[from].poll_transmits() {
+                if [it.source, it.destination] == [addresses[from], addresses[to]] {
+                    ends[to].handle_datagram(it.source, it.destination, &it.contents);
+                }
+            }
+            while ends[to].poll_message().is_some() {
+                heard[to] = step;
+            }
+        }
+    }
+    heard.iter().all(|&step| step > 590)
+}
+
+#[test]
+fn a_link_follows_either_end_to_each_new_address_and_back() {
+    for mover in [0, 1] {
+        feigned::pass(Duration::ZERO);
+        let sockets = [(); 2].map(|()| Sockets::bind(Some([127, 0, 0, 1].into())).unwrap());
+        let mut addresses = sockets.each_ref().map(|it| it.candidates()[0].addr());
+        let mut caller = Str0m::new(&sockets[0], &[], None).unwrap();
+        let called = Str0m::new(&sockets[1], &[], Some(&caller.sdp)).unwrap();
+        caller.handle_answer(&called.sdp);
+        let (mut ends, home) = ([caller, called], addresses[mover]);
+        let [second, third] = [2, 3].map(|it| SocketAddr::from(([192, 0, 2, it], 9)));
+        for (moves, address) in [home, second, home, third, second, third].into_iter().enumerate() {
+            addresses[mover] = address;
+            assert!(talk_at(&mut ends, addresses), "end {mover} is lost after {moves} moves");
+        }
+    }
+}

@@ -1,12 +1,11 @@
 use super::*;
 
-/// What is given up if data comes from port 1, and then a check from each of these ports at its millisecond.
+/// What is given up if data goes to port 1, and then a check comes from each of these ports at its millisecond.
 fn gone_after(checks: &[(u64, u16)]) -> Vec<u16> {
     let (mut path, began) = (Path::default(), Instant::now());
     let from = |port| [port, 9].map(|it| SocketAddr::from(([192, 0, 2, 1], it)));
-    path.handle_datagram(began, from(1), &[23]);
-    let check =
-        |&(ms, port)| path.handle_datagram(began + Duration::from_millis(ms), from(port), &[0]);
+    path.handle_transmit(began, from(1), &[23]);
+    let check = |&(ms, port)| path.handle_datagram(began + Duration::from_millis(ms), from(port));
     checks.iter().flat_map(check).map(|it| it.port()).collect()
 }
 
