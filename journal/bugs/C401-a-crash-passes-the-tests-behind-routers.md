@@ -11,6 +11,7 @@ A bot's error output goes nowhere, and only its player can see how it ended.
 ## Fix
 `.ci/nat` and `.ci/strangers` preload `.ci/witness.c` into every process. It keeps each one's error output and any fatal signal, and a panic or an abort fails the test.
 
+- `.ci/strangers` fails if its tests can't be listed. A tester showed that it passed then, and that the first witness missed an overflow of the stack.
 - `deserted` waits for a certified checkpoint, as well as for its 4 s.
 - `cones` empties the log before its cut. A slow second rule could let the line that it waits for be printed first, and erased.
 - The expected failures of [D54](D54-a-cut-behind-the-relay.md) now demand more, so that luck can't meet them: that a forgotten connection is given up within 9 s, and that a far seat is heard anew after all its links were lost.
