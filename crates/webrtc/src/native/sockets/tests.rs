@@ -104,3 +104,11 @@ fn a_permission_that_an_outage_has_cost_is_asked_for_again() {
         }
     }
 }
+
+#[test]
+fn a_vpn_that_comes_up_after_many_bridges_is_offered() {
+    let [home, vpn] = [[192, 168, 1, 7], [100, 64, 0, 2]].map(IpAddr::from);
+    let bridges = (17..30).map(|it| IpAddr::from([172, it, 0, 1]));
+    let best = best_of(bridges.chain([vpn, home]).collect(), &[Some(home)]);
+    assert_eq!(best[..2], [home, vpn]);
+}
