@@ -16,20 +16,20 @@ So a removal is confirmed if the roll makes that very decision within the undisp
 Any other is in `Replayed::unconfirmed_removals`, and `replay` names it.
 
 ## What is left
-A quorum of liars can date a removal after the standings, leave the standings out, or bring the proof of an early fork. `replay` then calls the race incomplete, and exits with 1, but the league ranks by it.
+A quorum of liars can date a removal after the standings, leave the standings out, or bring the proof of an early fork. `replay` then says that this removal is not confirmed, but exits with 0, and the league ranks by it.
 Past the signed state a file may follow a fork that the proof is not of, so a difference there convicts nobody. A void of version 3 has no removal confirmed.
 The league could ignore a removal after the standings. That was not built: a true quitter would then keep its place by a friend's void, and the same liars could forge the standings.
 Since [L316](L316-a-friends-void.md) such a void gains them nothing, unless they forge a finisher too. `a_void_ranks_nobody_by_a_removal_that_nothing_confirms` in `crates/league/tests/service/known_issues.rs` is expected to fail.
 
 ## Tests
 The tests of `crates/lab/tests/holes.rs` that begin with `a_replay`. `a_replay_does_not_confirm_a_void_with_a_removal_that_its_marks_deny` failed before. Two more show a true removal confirmed, and the first two dodges named.
-`a_void_whose_removal_the_inputs_do_not_reach_is_not_confirmed` in `crates/cli/tests/commands/replay.rs` has the exit status.
 Of 480 simulated races with a fork and a seat that was killed, quit or was cut off, 340 were void with a removal. Each of the 1,596 files of a seat with that result confirmed it alone.
 
 ## Cost
 A void race is played twice as far as its standings, and its roll once more if it has a removal.
-A true void is incomplete too if a removal took effect after its fork. That was 11 of 80 simulated voids with a removal due within 1.5 s of the fork, and all 11 were among the 16 where it was due half a second before.
-Voids of versions 3 and 4 keep exit 0 and the warning, since their stored verdicts must not change.
 
 ## What failed
 A tester found that the first form rejected a true void, given only the file of the seat that was shown the other input. Where the result's own proof can explain the difference, the standings are now only "not confirmed".
+
+Exit 1 for such a removal was built, and taken out. No inputs confirm a true removal that takes effect after the fork either, so it refused 11 of 16 simulated true voids with a removal due half a second before the fork.
+A tester then showed it on real races that the last release had saved and confirmed. That takes one cheater, and the false removal takes a quorum.

@@ -8,8 +8,7 @@ use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_folders};
 use skidline_net::{DataFolder, FileError, RosterFile, is_there, read_text};
 use skidline_sync::{
-    Change, Frame, InvalidReplay, Outcome, PROTOCOL_VERSION, RaceResult, Recording, Replay,
-    Replayed, Roster, Rulings,
+    Change, Frame, InvalidReplay, Outcome, RaceResult, Recording, Replay, Replayed, Roster, Rulings,
 };
 use skidline_terminal::{say, warn};
 
@@ -74,16 +73,6 @@ pub fn replay<G: Playable>(
     };
     let (said, frames) = (describe(&race.statement), race.last - Frame::START);
     note_version(result.protocol());
-    // Races of earlier versions keep the verdicts that they had.
-    if result.protocol() == PROTOCOL_VERSION
-        && let Some(seat) = race.unconfirmed_removals.iter().next()
-    {
-        warn!(
-            "incomplete: the race is void, but the removal of seat {seat} is only a quorum's word: the undisputed inputs end at frame {}",
-            race.last
-        );
-        return Ok(ExitCode::FAILURE);
-    }
     say!("confirmed: {said}");
     match race.statement.outcome {
         Outcome::Finished { .. } => {

@@ -95,10 +95,7 @@ def own_tools_accept(binary, race):
         files = [race.folder / f"seat-{holder}.replay" for holder in race.honest if race.replays[holder]]
         honest_only = [*files, "--roster", roster, "--result", result]
         if not race.no_disk_is_good:
-            refusals = command(binary, "replay", *(honest_only if race.named(*GHOSTWRITERS) else [race.folder]))
-            # No inputs can confirm a removal that came after the fork. `replay` says this only once all else is confirmed.
-            beyond_the_fork = "exited with 1: incomplete: the race is void, but the removal of seat"
-            yield from (refusal for refusal in refusals if beyond_the_fork not in refusal)
+            yield from command(binary, "replay", *(honest_only if race.named(*GHOSTWRITERS) else [race.folder]))
 
 
 def launched(binary, deck, seed, index, count, folder):

@@ -200,19 +200,3 @@ fn a_race_of_twelve_is_checked_verified_and_replayed() {
     let settled = bench.events("out/race-0000/seat-9.jsonl", "settle");
     assert!(settled.iter().all(|it| it["inputs"].as_array().unwrap().len() == 12));
 }
-
-#[test]
-fn a_void_whose_removal_the_inputs_do_not_reach_is_not_confirmed() {
-    let is_incomplete = |fiftieths: u32| {
-        let fork = "{ at_s = 4, kind = 'lie', lie = 'equivocate', seats = [6] }";
-        let quit =
-            format!("{{ at_s = {}, kind = 'quit', seats = [2] }}", f64::from(fiftieths) / 50.0);
-        let output = simulated(6, &format!("{fork}, {quit}")).start("replay out").finish();
-        let is_doubted = String::from_utf8(output.stderr).unwrap().contains("a quorum's word");
-        assert_eq!(output.status.code(), Some(is_doubted.into()));
-        assert_eq!(output.stdout.starts_with(b"confirmed"), !is_doubted);
-        is_doubted
-    };
-    // At some moment of the second before the fork, a leave is ruled in time for the void, and takes effect after the fork.
-    assert!((150..200).any(is_incomplete));
-}
