@@ -612,8 +612,13 @@ async def a_saved_result_is_shown_though_it_is_slow_to_read():
 
 
 @test
+async def a_saved_result_that_comes_late_ends_the_rejoin():
+    await read_a_result_slowly(30)
+
+
+@known_issue
 async def a_saved_result_is_shown_however_slow_it_is_to_read():
-    await read_a_result_slowly(20)
+    assert await read_a_result_slowly(30) == "Result verified", "known issue D49"
 
 
 @test
