@@ -9,7 +9,7 @@ While the league was down for 3 s, an answer of 404, 302 or 200 ended it with st
 Only 5xx, 408 and 429 were taken to pass.
 
 ## Fix
-Any answer that is in no form of the league's is an outage, except 413.
+Any answer that is in no form of the league's is an outage, except 413. So is JSON with a code that the league would not give, which a tester showed to pass the first fix.
 
 ## Tests
 `a_proxys_page_about_an_outage_is_an_outage` in `crates/league/tests/service/handing_in.rs`.

@@ -159,12 +159,12 @@ pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Result<Option<Signed>
         .map_or_else(|| read_json(&call_path(data)), |it| Ok(Some(it)))
 }
 
-/// Keeps a link in its race's own folder. It is then handed in with each paper, so that a league that has lost it takes it back.
+/// Keeps a link in its race's own folder. It is then offered after each paper, so that a league that has lost it takes it back.
 pub fn save_link(data: &DataFolder, link: &Link) -> Result<(), Error> {
     write_json(link_path(data, link.kind), link)
 }
 
-/// No paper is held back for a link that can't be read.
+/// Those that can be read.
 pub(crate) fn saved_links(data: &DataFolder) -> Vec<Link> {
     let read = |kind| read_json(&link_path(data, kind)).ok();
     [LinkKind::Replay, LinkKind::Live].into_iter().map_while(read).flatten().collect()

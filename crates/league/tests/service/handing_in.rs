@@ -94,8 +94,9 @@ async fn thousands_of_old_receipts_hide_no_loss_however_low_the_rate() {
 #[tokio::test]
 async fn a_proxys_page_about_an_outage_is_an_outage() {
     let (key, entry) = (fresh_key(), entry("Ann"));
-    for status in [200, 302, 403, 404] {
-        let page = async move || (StatusCode::from_u16(status).unwrap(), "down");
+    let json = r#"{"error": "Not Found", "message": "no route"}"#;
+    for (status, text) in [(200, "down"), (302, "down"), (403, json), (404, "down"), (404, json)] {
+        let page = async move || (StatusCode::from_u16(status).unwrap(), text);
         let url = pose(axum::Router::new().fallback(page)).await;
         let client = Client::new(http_client(None).unwrap(), &url, key.public());
         let queued = client.queue(&key, &entry).await.map(drop);
@@ -119,4 +120,14 @@ fn a_start_in_the_far_future_is_not_taken_for_one_that_is_past() {
         let (_, called_off_at) = client.by_own_clock(&call).unwrap();
         assert!(called_off_at > Instant::now() + Duration::from_secs(86_400));
     }
+}
+
+#[tokio::test]
+async fn a_link_that_the_league_fails_on_keeps_no_paper_back() {
+    let (field, folder) = (Field::open("--seats 2").await, tempfile::tempdir().unwrap());
+    let (race, data) = (field.race().await, DataFolder::new(folder.path()));
+    save_link(&data, &Link { kind: LinkKind::Live, url: "https://ann.example/".into() }).unwrap();
+    put(folder.path(), "result.json", &race.start().finish(order("01")).to_json());
+    field.sql("ALTER TABLE links RENAME TO gone").await;
+    field.copies[0].hand_in_saved(&race.keys[0], race.id(), &data).await.unwrap().unwrap();
 }
