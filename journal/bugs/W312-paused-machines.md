@@ -23,7 +23,7 @@ Only a peer that never gives up, or a clock outside the race, would do.
 `a_peers_clock_counts_a_pause_that_only_the_date_shows` in `crates/cli/tests/commands/system_calls.rs`, and `crates/net/src/clock/steps/tests.rs`. The pause is feigned: no virtual machine was paused.
 
 ## Cost
-One more reading of a clock in each call. A peer whose date is set forward by over 44 s takes that for a long standstill. It then won't time out a seat that is away, or dies in the next 4 s, and the result is lost if the rest are no quorum without it ([X7](X-no-fix.md)). Its trace is ahead by the step, and a feed that it holds back goes out that much sooner, once.
+One more reading of a clock in each call. A peer whose date is set forward by over 44 s takes that for a long standstill. It then won't time out a seat that is away, or dies in the next 4 s, and the result is lost if the rest are no quorum without it ([R423](R423-a-set-date-costs-the-result.md)). Its trace is ahead by the step, and a feed that it holds back goes out that much sooner, once.
 
 These are 10 simulated races each, of four seats for 20 s. Before, a step of the date did nothing.
 

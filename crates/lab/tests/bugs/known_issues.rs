@@ -40,6 +40,8 @@ macro_rules! known {
 }
 
 known! {
+    a_date_that_is_set_beside_a_death_costs_no_result, "known issue R423":
+        "a-death-and-a-date-that-is-set" => ResultFor(&[1]);
     #[ignore = "takes many seconds"]
     a_seat_races_again_after_a_fetch_of_over_a_minute, "known issue R81":
         "a-fetch-of-over-a-minute" => Races(2, 15);
