@@ -98,6 +98,7 @@ export async function oldTabs() {
     await tab.page.goto(link);
     await isDone(tab);
     kept = await until("the result is kept", () => shelf(tab));
+    await until("it has its times", async () => (await tab.text("#names")).match(TIME));
     const storage = await tab.page.evaluate(() => Object.entries(sessionStorage));
     const copy = await Tab.open("Copy", browser, SMALL);
     await copy.page.goto(new URL("locker.js", link).href);
@@ -109,7 +110,7 @@ export async function oldTabs() {
     });
     await copy.page.goto(link);
     await copy.reaches("name");
-    await Promise.all([tab, copy].map((it) => it.page.close()));
+    await old.page.bringToFront();
     hosting.child.kill("SIGKILL");
   });
   await old.reaches("over");

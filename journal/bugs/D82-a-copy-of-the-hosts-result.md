@@ -11,7 +11,8 @@ On the result screen a copy has the same key, and the introducer gives a key's l
 ## Fix
 With [D81](D81-a-new-address-in-the-lobby.md) the first tab notices that it is forgotten, and dials anew.
 
-A tab now says that its key is in use on the result screen too, so a copy made there is a new player. Dialling anew for each lobby would have had the two displace each other.
+A tab now says that its locker is in use on the result screen too, so a copy made there is a new player.
+At first it claimed the key. A tester found that an old tab then cost the tab that had taken over its seat that seat, at a reload. Dialling anew for each lobby would have had the two displace each other.
 
 ## Tests
 `old_tabs`, in `.ci/browsers`.
