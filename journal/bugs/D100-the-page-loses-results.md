@@ -24,7 +24,8 @@ A tab held one result, and its replay only in memory. A seat that rejoins from a
 It fetches a rival's whole file, and from all rivals in turn. Asking for the gap alone would be less to send, but the page would have to know the format of a line.
 
 Native seats answer too, by the same code (`crates/lobby/src/swap.rs`), unless they hide their address. Only a key of the roster gets a link, where any visitor of the room did.
-At first bots did not answer. On a starved machine the host then had the same gap as the tab, and only its bots had the whole. So they do, and all rivals are asked at once.
+At first bots did not answer. On a starved machine the host then had the same gap as the tab, and only its bots had the whole. So they do.
+Asking all at once sent seven copies up the host's line, as a tester found. Three turns in four now go to the rival who is furthest on.
 
 ## Tests
 In `.ci/browsers`: `thumb`, which went to the lobby before; `tabs_alone`, in which one of three tabs is away for 5 s; `native_fills_gap`, which has only native rivals; and `gap_stays`, which can't reach them, and was offered a broken file before.

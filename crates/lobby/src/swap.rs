@@ -33,11 +33,12 @@ pub struct Swap {
     endpoint: Endpoint,
     rivals: Vec<PublicKey>,
     own: Vec<u8>,
-    /// The rivals whose files it has yet to get.
+    /// The rivals whose files it has yet to get, with the last to be asked last.
     sources: Vec<Source>,
     /// Those that it keeps a link to, and when each last spoke.
     linked: BTreeMap<PublicKey, Time>,
     next_knock: Time,
+    turns: u64,
     /// When a new part last came, and when it was last asked for anything.
     pub helped: Time,
     pub needed: Time,
@@ -66,6 +67,7 @@ impl Swap {
             sources,
             linked,
             next_knock: now,
+            turns: 0,
             helped: now,
             needed: now,
         })
@@ -100,13 +102,19 @@ impl Swap {
                 Err(_) => {}
             }
         }
-        // All at once, since any of them may be slow, have a gap of its own, or be about to exit.
-        for at in 0..self.sources.len() {
-            let key = self.sources[at].key;
-            if self.endpoint.is_linked(&key) {
-                let ask = Message::Ask(self.sources[at].wanted());
-                self.send(&key, &ask);
-            }
+        // One file is mostly enough, and rivals may share an uplink, so it asks the one that is furthest on.
+        // That may be slow, so at every fourth turn it asks the one that has waited longest.
+        self.turns += 1;
+        let mut linked =
+            (0..self.sources.len()).filter(|&at| self.endpoint.is_linked(&self.sources[at].key));
+        let chosen = match self.turns % 4 {
+            0 => linked.next(),
+            _ => linked.max_by_key(|&at| self.sources[at].parts.len()),
+        };
+        if let Some(at) = chosen {
+            let ask = Message::Ask(self.sources[at].wanted());
+            self.send(&self.sources[at].key, &ask);
+            self.sources[at..].rotate_left(1);
         }
         None
     }
