@@ -23,6 +23,6 @@ A bot's error output goes nowhere, and only its player can see how it ended.
 Both need a C compiler.
 
 ## Why `cones` is slow on a busy machine
-Ten at once under `strace`, on five busy cores, stall for over 96% of their races. Eight of ten then failed with no crash, and iroh's log showed links moving to the relay 4 to 70 s after the cut.
+Ten at once under `strace`, on five busy cores, stall for over 96% of their races. Eight of ten then gave up waiting, and iroh's log showed links moving to the relay 4 to 70 s after the cut.
 `noq` gives a path up after 2 s or three probe timeouts, whichever is longer, and a starved process makes its round trips seconds long. A player also tells of its links only while its screen moves: in one run all five had moved, and it never said so.
 No setting shortens that wait. All 17 tests at once on the same cores, with stalls of up to 48%, pass.
