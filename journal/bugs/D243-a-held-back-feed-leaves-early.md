@@ -12,7 +12,7 @@ With `--hold-back 90` and eight spectators, all of them exited 1 with no result,
 No fix was tried. It could stay while a viewer gains.
 
 ## Tests
-`online/held-back-feed.py` in `tools/open-bugs`, expected to fail.
+`a_feed_that_holds_back_stays_until_it_has_sent_the_end` in `crates/watch/tests/watch/known_issues.rs` is expected to fail.
 
 ## Cost
 None.

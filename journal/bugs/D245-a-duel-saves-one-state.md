@@ -12,7 +12,7 @@ There was no `.certified` file, and the sound rival was told `Diverged` too, in 
 No fix was tried.
 
 ## Tests
-`bindings/a-duel-saves-one-state.py` in `tools/open-bugs`, expected to fail.
+`a_duellist_that_repairs_a_glitch_has_both_states` in `crates/sync/tests/session/known_issues.rs` is expected to fail.
 
 ## Cost
 None.

@@ -12,7 +12,7 @@ The stranger answered slowly and referred on to itself. 3 of 3 spectators exited
 No fix was tried. It could ask every root before it gives up.
 
 ## Tests
-`feeds/a-stranger-leads-a-spectator-round.py` in `tools/open-bugs`, expected to fail.
+`a_stranger_keeps_no_spectator_from_the_links_other_feed` in `crates/watch/tests/watch/known_issues.rs` is expected to fail.
 
 ## Cost
 None.

@@ -12,7 +12,7 @@ In `spectator/inbox.rs` each frame earns 1.1 frames of time, with no bound on th
 No fix was tried.
 
 ## Tests
-`feeds/a-slow-feed-is-never-left.py` in `tools/open-bugs`, expected to fail.
+`a_feed_that_is_a_little_slow_is_left_once_it_is_far_behind` in `crates/watch/tests/watch/lies.rs` is expected to fail.
 
 ## Cost
 None.

@@ -12,7 +12,7 @@ Rulings and the result earn a feed no time, and each new visit begins with the w
 No fix was tried.
 
 ## Tests
-`feeds/a-long-result-never-reaches-spectators.py` in `tools/open-bugs`, expected to fail.
+`a_long_result_reaches_a_spectators_spectators` in `crates/watch/tests/watch/known_issues.rs` is expected to fail.
 
 ## Cost
 None.

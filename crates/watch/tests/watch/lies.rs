@@ -366,3 +366,24 @@ fn a_rosters_terms_of_entry_are_not_believed() {
     let roster = fan.spectator.roster().unwrap();
     assert_eq!((roster.build().map(str::len), roster.start_by()), (None, None));
 }
+
+#[test]
+#[should_panic(expected = "known issue D502")]
+fn a_feed_that_is_a_little_slow_is_left_once_it_is_far_behind() {
+    let (plan, mut held) = (plan(2, 150, ""), std::collections::VecDeque::new());
+    let mut stadium = Stadium::new(&plan);
+    stadium.admit(at(0.0), [LIAR], &Options::default());
+    let (mut liar, mut news) = (Liar::new(&plan, stadium.port(LIAR)), Vec::new());
+    stadium.run(|stadium, now| {
+        liar.tick(&mut |item, _| {
+            held.push_back((Time(now.0 * 108 / 100), item.to_bytes()));
+            std::iter::from_fn(|| held.pop_front_if(|it| it.0 <= now)).flat_map(|it| it.1).collect()
+        });
+        // By then it is 9 s behind.
+        if now < at(125.0) {
+            news.clone_from(&stadium.fans[0].news);
+        }
+    });
+    assert_eq!(news[0], News::Fed(address(LIAR)));
+    assert!(news.contains(&News::Left(address(LIAR))), "known issue D502");
+}

@@ -1,6 +1,7 @@
 //! Spectators of simulated races. All of it runs on a virtual clock.
 
 mod air;
+mod known_issues;
 mod lies;
 mod races;
 mod reruns;
