@@ -320,7 +320,7 @@ const tests = {
     }
     assert(!(await takesTheSeat(page.replace(HERE, "localhost"))), "the copy has taken the seat");
     assert(!(await takesTheSeat(page.replace(HERE, "localhost"), false)), "a new tab has taken the seat");
-    assert(await takesTheSeat(page), "known issue D52 is gone from plain http, so take it out of docs/known-issues.md");
+    assert(await takesTheSeat(page), "known issue D52 is gone from plain http, so take it out of the README");
   },
 
   /** A tab that freezes just as it renews its locker must not keep the database from the next. */
@@ -421,7 +421,7 @@ const tests = {
     }
     assert(!(await goesOnDialling("refused")), "it went on dialling a server that is down");
     assert(await goesOnDialling("forbidden"), "a page that may make no request has stopped dialling");
-    assert(await goesOnDialling("answered"), "known issue D86 is gone from behind a front, so take it out of docs/known-issues.md");
+    assert(await goesOnDialling("answered"), "known issue D86 is gone from behind a front, so take it out of the README");
   },
 
   /** A tab that comes back when its race is over goes to the host's next one. */

@@ -12,7 +12,7 @@ From `join` to its readmission takes 3.7 to 4.2 s by WebRTC, and 1.1 to 1.4 s by
 No fix was tried. To carry a race's first datagrams in letters would save about half, but is a new kind of letter. To hold the window open for a signed offer changes a rule of the protocol.
 
 ## Tests
-The tester's script.
+None yet.
 
 ## Cost
 None.

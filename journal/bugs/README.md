@@ -1,7 +1,7 @@
 # The bugs
 
 One page for each: how it showed, what caused it, what was done, which test shows it, and what that cost. An open one has a test that is expected to fail, and a line in
-[the known issues](../../docs/known-issues.md). [X](X-no-fix.md) has those with no fix. [costs](costs.md) measures all the fixes together, and [races](races.md) gives each simulated race before and after.
+[the known issues](../../README.md#known-issues). [X](X-no-fix.md) has those with no fix. [costs](costs.md) measures all the fixes together, and [races](races.md) gives each simulated race before and after.
 
 ## A race gives a wrong answer
 
@@ -38,6 +38,30 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W45. A seat came back with an early clock, and a good line lost inputs](W45-back-with-an-early-clock.md) | fixed | None measured |
 | [W40. A restart could still undo a settled frame](W40-a-restart-undoes-a-settled-frame.md) | fixed | [R22](R22-new-process-may-not-halt.md) is a little wider |
 | [X10. One glitch in a duel left no result](X10-glitch-in-a-duel.md) | fixed | A cheat in a duel can have its rival simulate each frame twice |
+| [W46. One liar keeps a quitter's seat](W46-a-liar-keeps-an-absent-seat.md) | open |  |
+| [W47. Liars who leave together can remove an honest seat](W47-leavers-outvote-the-rest.md) | open |  |
+| [W204. In Bevy, a second race ran on the first race's level](W204-bevy-last-level-stays.md) | fixed | Two games that run at once run `RollbackStartup` at each change of turn |
+| [W205. One liar's frame let a quitter keep its place](W205-a-liar-dates-a-quit.md) | fixed | Where too few honest seats report, a quit is dated by the frames that its own peer has decided |
+| [W206. Among three, one glitch and one cheater gave the wrong winner](W206-a-glitch-in-a-finishers-record.md) | fixed | Among three, a seat that leaves after someone has crossed the line stays until the next checkpoint, or the finish, and a rerun |
+| [W207. Seats 8 to 11 could sign two inputs while out, and void nothing](W207-a-fork-of-a-high-seat.md) | fixed | None for eight seats or fewer |
+| [W208. A busy button swallowed the others' presses](W208-a-wheel-swallows-presses.md) | fixed | While the queue is full, a press can share a frame with one of another button that came before it, or pass it |
+| [W209. In Bevy, rollbacks made final messages of what never happened](W209-bevy-phantom-messages.md) | fixed | An observer can no longer give a restored entity an unregistered component |
+| [W210. In Bevy, a clone took over its original](W210-bevy-clone-takes-the-copy.md) | fixed | None |
+| [W211. Beside `rulings.json`, `replay` exited with 0 for damaged files](W211-replay-hides-a-bad-file.md) | fixed | None known |
+| [W253. A duellist whose game hung signed a false place](W253-a-hung-duellist-takes-a-word.md) | fixed for its rival's place, and open for its own | A duellist who leaves waits for its rival's game to come back |
+| [W254. A result that could not be read was taken for none, and a past race for a new one](W254-a-read-error-passes-for-absence.md) | fixed | None known |
+| [W257. A tab said "No result" of a race that had one](W257-a-tab-misses-the-result.md) | fixed | A tab on its result keeps one socket to a standing server for as long as it is open |
+| [W259. A spectator who reloaded was told "No result"](W259-a-spectator-reloads.md) | fixed | None |
+| [W267. A race that starts with a ranking got a result that its replay rejects](W267-over-before-it-begins.md) | fixed | `SetupError` has one more variant |
+| [W268. A restarted game was told that it had signed input 0 for old frames](W268-told-of-inputs-it-never-gave.md) | fixed | None |
+| [W312. Paused virtual machines rank those who waited last](W312-paused-machines.md) | fixed if the date shows the pause, and open if no clock does | One more reading of a clock in each call |
+| [W313. One glitch that repeats removes a player whose state is big](W313-a-glitch-in-a-big-state.md) | open |  |
+| [W314. Two restarts undid frames that the dead had settled](W314-two-restarts-undo-frames.md) | fixed for up to five members, and open for more | A result is given up for safety |
+| [W315. A liar hid a standstill, and the seat that gave up was last](W315-a-paced-backlog.md) | fixed | After a long standstill, a seat that is out won't time out one that it has not heard since |
+| [W420. Liars could hide a standstill from a new process](W420-liars-hide-a-wait.md) | fixed | With so few reports, a liar or a clock that has jumped can make a new process withhold its vote on a time-out |
+| [W421. A seat that was out at the finish, and dead before it, kept its place](W421-dead-before-the-finish.md) | fixed | None if the seat votes on the last frame |
+| [W503. A racer showed a spectator false frames for a whole race](W503-false-frames-for-a-whole-race.md) | fixed | If an honest feed skips four certificates running, its spectators jump ahead to a snapshot |
+| [W504. A finished result verified with a made-up proof in it](W504-a-finish-with-a-made-up-proof.md) | fixed | None |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
 
@@ -49,7 +73,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D4. A rival panics a seat's WebRTC, and a spectator kills a feed or stalls its racer](D4-rival-panics-webrtc.md) | fixed, for native seats | A thread for each racer who feeds, and up to a beat before a spectator's ask is read |
 | [D5. A host fork-bombs its guests, and one guest ends the lobby for all](D5-host-forks-guest.md) | fixed | None for an honest lobby |
 | [D6. A host shows each guest another "verified" winner](D6-host-swaps-names.md) | fixed | A race's name is 35 letters longer |
-| [D7. A player who hid its address reveals it by the documented rejoin](D7-rejoin-reveals-address.md) | fixed, but for a rejoin by the link or another ticket on a disk that tells nothing | Everyone who uses that ticket with that data folder hides from then on |
+| [D7. A player who hid its address reveals it by the documented rejoin](D7-rejoin-reveals-address.md) | fixed | Everyone who uses that ticket with that data folder hides from then on |
 | [D8. A stranger fills the introducer, drowns a lobby, or aims a feed at others](D8-introducer-and-feed.md) | fixed, but for a first datagram, which has no fix | A racer reads about 26 spectators' asks a second through the introducer, where it read 50, so a crowd finds its places more slowly |
 | [D8. A stranger fills the memory of anyone who races over iroh](D8-unread-streams-over-iroh.md) | fixed | A lobby's stream carries at most 256 KiB in a round trip, far more than it needs |
 | [D9. A game with no vsync, or a `free` from a callback, hangs its player](D9-a-player-hangs.md) | fixed | A game gets at most 10,000 refreshes a second |
@@ -71,7 +95,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D25. A host can give its guests' race any name](D25-a-host-names-the-race.md) | fixed | None |
 | [D26. A fleet's host that is run again overwrites its record with a worse one](D26-a-fleet-overwrites-its-record.md) | fixed | A joined replay can have some inputs twice |
 | [D27. A guest gives up on its host after 6 s, and not 15](D27-a-guest-gives-up-early.md) | fixed | A guest with the ticket of a lobby that has closed is told after the stated 15 s |
-| [D28. A guest who crashed in the last race is kept from the next lobby for a minute](D28-a-crashed-guest-waits-a-minute.md) | fixed | Such a guest is in the next lobby after 6 s |
+| [D28. A guest who crashed in the last race is kept from the next lobby for a minute](D28-a-crashed-guest-waits-a-minute.md) | fixed in part | Such a guest is in the next lobby after 6 s |
 | [D29. A native host gives out the card before it has stored it](D29-a-card-goes-out-unsaved.md) | fixed | A race starts later by the time that the guests' disks take, which used to pass beside the host's |
 | [D40. A spectator hung up a link that it could not make again](D40-spectator-hangs-up-its-last-link.md) | fixed | An idle link's keep-alives, for as long as the introducer is gone |
 | [D41. A guest that rejoined without `--name` was refused, and ranked last](D41-rejoin-without-the-name.md) | fixed | One more small file for each guest, and one sync |
@@ -82,7 +106,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D46. A rejoiner missed the next lobby if the host was still looking at the result](D46-host-on-the-result-screen.md) | fixed | As D28 |
 | [D47. A host that was paused while bots took their seats lost all its guests](D47-host-paused-while-filling.md) | fixed, but for bots that give up meanwhile | If a guest dies or quits then, the race starts 5 s later than it did |
 | [D48. A seat on WebRTC was removed when its machine changed address](D48-a-new-address.md) | fixed | One short letter a second while a link is down |
-| [D49. A slow read hid a seat's own saved result](D49-a-slow-read-hides-the-result.md) | fixed in part: for a read of up to 5 s | `Player::start` can take 4 s longer on such a disk |
+| [D49. A slow read hid a seat's own saved result](D49-a-slow-read-hides-the-result.md) | fixed in part: for a read of up to a minute | `Player::start` can take 4 s longer on such a disk |
 | [D50. A spectator that was paused for over 30 s gave up as it woke](D50-a-paused-spectator-gives-up.md) | fixed | A spectator that is seldom run, as in a hidden tab, takes longer to give up on a dead race |
 | [D51. A browser that crashed and restored its tabs lost the host's seat](D51-a-restored-tab.md) | fixed | A reload waits for the database, 4 s at most |
 | [D52. The copy of a tab took over its seat](D52-a-duplicated-tab.md) | fixed in part: for `https` and localhost | A reload takes half a second longer |
@@ -91,25 +115,72 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D55. The bots of a player who hid by a guess left a note that it had chosen to](D55-bots-note-a-guess.md) | fixed | None |
 | [D56. The C example could not find a result that a later race had moved aside](D56-already-over-but-where.md) | fixed | None |
 | [D57. A native seat on WebRTC was removed when its router changed address, or its TURN server restarted](D57-stun-and-turn-are-never-renewed.md) | fixed | Up to three small requests to each server every 2 s, while a seat is missing or a spectator is being linked |
-| [D58. Seats were removed when their relay was down for 8 s behind a port forwarder](D58-a-relay-behind-a-front.md) | fixed in part: for a front that hangs up, and not for one that answers in the relay's place, or holds the call | Four calls a second to such a front, for each connection that iroh wants |
+| [D58. Seats were removed when their relay was down for 8 s behind a port forwarder](D58-a-relay-behind-a-front.md) | fixed in part: for a front that hangs up or holds the call, and not for one that answers in the relay's place | Four calls a second to such a front, for each connection that iroh wants |
 | [D59. A tab that hosted, and was hidden for a minute, lost all its guests](D59-a-hidden-host-tab.md) | fixed | One worker for each tab with a seat |
 | [D60. A relayed player was removed when its IPv6 stopped, though IPv4 worked throughout](D60-only-the-dead-address.md) | fixed | A sound connection that has been silent for 1.5 s is made anew if the relay's other address answers a quarter of a second sooner |
 | [D61. A spectator that waited for a race, and was paused for a minute, gave up as it woke](D61-a-paused-follower-gives-up.md) | fixed | A follower that is seldom run, as in a hidden tab, takes longer to give up |
 | [D62. A restarted peer of `skidline race` did not pass on the result that it had saved](D62-race-keeps-a-saved-result.md) | fixed | A race with such a restart ends up to 11 s later |
 | [D70. A rival's many files could make `replay` hang](D70-many-replays-hang-replay.md) | fixed | None |
 | [D71. `fleet gather` dropped one of two records of a seat](D71-gather-drops-a-record.md) | fixed | Such a race can't be gathered whole |
-| [D72. `league bots --out` refused to run twice in one folder](D72-bots-refuse-a-second-run.md) | fixed, but for a trial whose league is down | None |
+| [D72. `league bots --out` refused to run twice in one folder](D72-bots-refuse-a-second-run.md) | fixed | None |
 | [D80. A key that `roster --out` replaced was kept readable by all](D80-a-kept-key-is-readable.md) | fixed | None |
-| [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed | One short letter a second from an idle host, feed or follower. After 10 s with no introducer, guests by the link are out until it is back |
-| [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed in part: once the copy is closed | None |
+| [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed in part | One short letter a second from an idle host, feed or follower. After 10 s with no introducer, guests by the link are out until it is back |
+| [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed | None |
 | [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed in part: for one who hides | One who hides can't race with a guest by the link |
-| [D84. A lost punch leaves a link on the relay for a minute](D84-a-lost-punch.md) | open |  |
+| [D84. A lost punch leaves a link on the relay for a minute](D84-a-lost-punch.md) | fixed |  |
 | [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed, but for a seat with no name or no card | A rejoin under another name is refused |
 | [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | fixed in part: for a server that refuses calls at once | In Firefox, one HTTP request for each endpoint, and two a second in a long outage |
 | [D87. A host whose tab has long been hidden loses its guests if its address changes](D87-a-hidden-host-moves.md) | fixed | One more turn of the switchboard a second |
 | [D90. While a game hung, a stranger's junk filled its memory](D90-junk-fills-a-hung-games-memory.md) | fixed | A short lock between a player's two threads |
-| [D100. The page loses results, and saves replays that don't play](D100-the-page-loses-results.md) | fixed, but a native rival fills no gap | One check of the replay after each race, and a minute more at the introducer |
+| [D100. The page loses results, and saves replays that don't play](D100-the-page-loses-results.md) | fixed | One check of the replay after each race, and a minute more at the introducer |
 | [D101. An ICE address that a browser refuses has that guest ranked last](D101-an-address-that-a-browser-refuses.md) | fixed | Some addresses that were taken are refused |
+| [D201. One QUIC hello aborts a player](D201-one-hello-aborts-a-player.md) | fixed | Upload on far links: see that page |
+| [D202. A player's new address crashes its rivals](D202-a-new-address-crashes-rivals.md) | fixed | That of D201 |
+| [D203. A pinned league key that could not be read was replaced by the server's](D203-an-unreadable-pin-is-replaced.md) | fixed | `join --league` also ends if it can't list its races |
+| [D212. Two seats in one folder wrote over each other's record and state](D212-two-seats-in-one-folder.md) | fixed | The earlier seat's record is no longer at the path that it was told |
+| [D217. No Bevy game could replay its races of protocol 4](D217-bevy-old-replays.md) | fixed | One more provided method of `Game` |
+| [D231. After a TURN outage, native seats never use it with each other again](D231-a-lapsed-turn-permission.md) | fixed | A server that refuses an address is asked again with each of ICE's checks of it, about once a second |
+| [D235. A relayed player is removed after its Wi-Fi drops, if the relay has a name](D235-a-relays-name-cannot-be-looked-up.md) | fixed | If a relay has moved and the lookup is slow, its old address is dialled once more |
+| [D236. QUIC floods a clean uplink](D236-quic-floods-a-clean-uplink.md) | fixed | That of D201 |
+| [D237. `join` beside a frozen game was refused its seat](D237-join-beside-a-frozen-game.md) | fixed | Among players who share a folder and give no names, a latecomer can take a frozen seat as it can a dead one (D85) |
+| [D238. A second launch got past the lock, in three ways](D238-a-second-launch-gets-past-the-lock.md) | fixed | One more thread |
+| [D242. A leaver's replay did not run](D242-a-leavers-replay.md) | fixed | One more synced file as a player leaves or gives up |
+| [D243. A feed that holds back leaves before it has sent the end](D243-a-held-back-feed-leaves-early.md) | open |  |
+| [D244. In C#, a broken peer was not disposed of](D244-broken-peer-is-not-disposed.md) | fixed | None |
+| [D245. A duellist that repairs a glitch saves one state of two](D245-a-duel-saves-one-state.md) | open |  |
+| [D246. A dead host's server keeps the next host from starting](D246-a-dead-hosts-server-keeps-its-port.md) | fixed | That error comes 5 s later |
+| [D248. `report --out` destroyed a key file](D248-out-destroys-a-file.md) | fixed | None known |
+| [D249. A taken port hid a saved result, and in C a taken seat](D249-the-port-comes-first.md) | fixed | None known |
+| [D250. One stuck disk delayed the printed result by 10 s](D250-a-late-verdict.md) | fixed | The count of rollbacks now comes after it |
+| [D251. `watch` refused two racers' links](D251-two-follow-links.md) | fixed | 2 s for each player who does not answer |
+| [D255. A proof of cheating was never handed in, or was left out of a fleet's record](D255-a-proof-is-left-out.md) | fixed | A record has one name for each seat's proof |
+| [D258. A guest whose host had gone had no way to another race](D258-no-way-on-without-the-host.md) | fixed | None |
+| [D260. `skidline replay` refused the page's replay](D260-replay-refuses-the-pages-file.md) | fixed | None |
+| [D261. A reload changed a kept race](D261-a-reload-changes-a-kept-race.md) | fixed | None |
+| [D264. A thumb that was held over the line pressed "Race again"](D264-a-held-thumb.md) | fixed | None |
+| [D265. A tab that was hidden over the finish had no times](D265-no-times-after-a-hidden-finish.md) | fixed | Such a tab runs the race twice more |
+| [D266. A C or C# program of another release corrupted its memory](D266-programs-of-another-release.md) | fixed | Programs built for `5b4cea25` are refused too, since nothing tells them from those of `96d1da74` |
+| [D308. A seat that forges source addresses aims its rivals' uplinks at anyone](D308-a-forged-source-aims-the-uplinks.md) | open |  |
+| [D317. A result that the disk refused was never handed in](D317-an-unsaved-result-is-not-handed-in.md) | fixed | Such a paper stays in memory until the process ends |
+| [D318. The page's kept races were out of reach once `host` had ended](D318-kept-races-out-of-reach.md) | fixed | None |
+| [D320. A slow disk lost a record or a spectator's result, and a pause misfiled results](D320-a-slow-disk-loses-a-paper.md) | fixed, but by reading a stopped mover can still misfile one file on Windows | A long line on standard error |
+| [D321. Strangers can fill the introducer, or starve a feed](D321-strangers-fill-the-introducer-or-a-feed.md) | open |  |
+| [D324. Lengths show each press, a stolen key opens old captures, and a name can look like another's](D324-what-encryption-and-names-leave-open.md) | open |  |
+| [D333. The next race starts with a newcomer in a regular's place](D333-a-newcomer-takes-a-regulars-place.md) | open |  |
+| [D338. An early result of version 4 with a quitter did not replay](D338-early-results-of-version-4.md) | fixed, but files from before version 3 are not read | A result of a later build of version 4 is confirmed too if a quorum signed it by the earlier rule |
+| [D400. A late confirmation of a handshake aborts a player](D400-a-late-confirmation-aborts-a-player.md) | fixed | At 30% loss about 3% of new connections are dialled again |
+| [D402. A stranger who skips packet numbers on several paths aborts a player](D402-gaps-on-many-paths-abort-a-player.md) | fixed | Each such panic prints a backtrace |
+| [D442. A saved result was reported with its replay unsynced](D442-a-reported-result-leaves-its-replay-unsynced.md) | fixed | One more sync, of a second at most |
+| [D443. One lost roster kept a fleet's host out of all its races](D443-one-lost-roster-stops-a-host.md) | fixed | None known |
+| [D480. The Bevy example panicked with nine seats](D480-snowballs-of-nine.md) | fixed | Its state is longer, so it is another game than the last release's example: the two don't race together |
+| [D481. Going back to an old tab destroyed a kept result](D481-an-old-tab-destroys-a-result.md) | fixed | None |
+| [D482. From the second lobby on, a guest's page gave up after 15 s](D482-a-guest-gives-up-early.md) | fixed | Such a tab keeps a native host's server up for that long |
+| [D483. `join LINK --feed` fed nobody if a tab hosted](D483-no-feed-in-a-tabs-race.md) | fixed | None |
+| [D501. One stranger makes a spectator give up beside an honest feed](D501-a-stranger-leads-a-spectator-round.md) | open |  |
+| [D502. A feed at 92% of the pace is never left](D502-a-slow-feed-is-never-left.md) | open |  |
+| [D505. A long result never reaches a spectator's spectators](D505-a-long-result-never-reaches-spectators.md) | open |  |
+| [D506. In the window, the button stuck when the focus went](D506-the-button-sticks.md) | fixed | None |
+| [D507. A host who held Enter began the next race without its guests](D507-a-held-enter.md) | fixed | None |
 
 ## The league
 
@@ -151,6 +222,46 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L35. A race's page said false things, and its check failed](L35-the-race-page.md) | fixed | A page reads its race's papers, and each name has a row |
 | [L36. Five faults of a league in service](L36-faults-in-service.md) | fixed, but that the league does not assign relays | One more connection to the database |
 | [L37. A proof that came after the finish cost the cheater nothing](L37-a-late-proof.md) | fixed | One more route |
+| [L213. A cancelled wait for the standby got a receipt](L213-a-cancelled-wait-is-confirmed.md) | fixed | On PostgreSQL, one more commit for each batch of lookups that finds a result, and for each batch that hands out calls |
+| [L214. A receipt named a folio from before its paper](L214-a-folio-older-than-its-paper.md) | fixed | A record or proof that comes again costs a write |
+| [L215. A player with 4,000 old receipts never found out a loss](L215-a-veteran-finds-no-loss.md) | fixed | By arithmetic, 6,000 receipts take 5 minutes online to look through, and 20 to renew |
+| [L216. A ranked player who had rejoined could not give its race back after a restore](L216-a-rejoiner-has-no-call.md) | fixed | One sync before the start, which waits for a second at most |
+| [L218. The last seat erased a race that it had lost](L218-the-last-seat-erases-a-race.md) | fixed | If two leavers tie at the line and only one seat stays, their pair is not rated, and neither has a win |
+| [L219. A league that was cut off rated by a quitter's record](L219-a-league-that-is-cut-off.md) | fixed | A league with no visitors looks like one that is cut off |
+| [L220. A quitter's defeat was erased if its rival left too](L220-a-defeat-that-no-paper-shows.md) | fixed | One more file for such a race |
+| [L221. A healthy copy answered from a primary that had been replaced](L221-answers-from-a-replaced-primary.md) | fixed | On PostgreSQL each read of a page costs a commit, and pages are 503 while the standby is down |
+| [L222. A late proof inside a record lifted everyone else](L222-a-proof-in-a-record-lifts.md) | fixed | A cheater who is caught in a race that has no quorum left keeps its place, with a fine and no win |
+| [L223. A player was called after it had left the queue, and then barred](L223-called-after-leaving.md) | fixed | None |
+| [L224. A late result took an uncertainty below 3](L224-an-uncertainty-below-three.md) | fixed | None |
+| [L225. A player who first raced in an upgrade was never found by name](L225-a-player-is-never-found-by-name.md) | fixed | Each copy reads 500 players every 2 s, so a round of a million takes 67 minutes |
+| [L226. The first copy of a result decided who was fined, and three false results shut out the true one](L226-the-first-results-decide.md) | fixed | Each copy with a new signature is verified and filed: up to eight for a race, where one was |
+| [L234. One stray file stopped every ranked rejoin](L234-a-stray-file-stops-the-rejoin.md) | fixed | None known |
+| [L239. A proxy's page about an outage ended `join`](L239-an-outage-page-ends-join.md) | fixed | With a URL that leads to some other server, `join` waits and says why |
+| [L240. While the standby was down, copies took every connection](L240-copies-take-every-connection.md) | fixed | Two more statements for each new connection |
+| [L241. Readers that stalled kept a result out](L241-readers-that-stall.md) | fixed | One small dependency, `tokio-io-timeout` |
+| [L247. A database in LATIN1 shut out some names](L247-a-narrow-encoding.md) | fixed | Such a league must move to a new database before it upgrades |
+| [L256. A late result brought back an old name](L256-a-late-result-brings-back-a-name.md) | fixed | One more indexed read for each batch of filings |
+| [L262. The search did not find Émile by "émile"](L262-the-search-knows-only-ascii.md) | fixed | None |
+| [L263. A full last page led to "No race has been counted yet"](L263-an-empty-next-page.md) | fixed | None |
+| [L269. A life was called again after a later life of its key](L269-a-life-is-called-twice.md) | fixed | A row for each player and race, and a read for each batch of entries |
+| [L270. A ticket whose owner had just hung up was called](L270-a-hang-up-as-the-ticket-is-saved.md) | fixed | None |
+| [L273. The documented backup and restore of SQLite failed the second time](L273-backups-fail-the-second-time.md) | fixed | None |
+| [L301. The order of a proof and a result changed a rating](L301-the-order-of-two-papers.md) | fixed | None |
+| [L316. A friend's void gave an early leader the win](L316-a-friends-void.md) | fixed for the win and the gain, and open for a defeat that is forestalled | An honest leader gains nothing from a race that a stranger voids |
+| [L319. A restore unrated an abandoned race for good](L319-a-restore-unrates-a-race.md) | fixed, but for a race of which a quorum is silent | A race may be rated by older standings until a lost record is back |
+| [L322. The pages of a large league are slow](L322-slow-pages.md) | open |  |
+| [L325. A database can't be named by two hosts, and no load is shed after an outage](L325-two-hosts-and-no-shedding.md) | open |  |
+| [L328. The league matches players across the world](L328-matched-across-the-world.md) | open |  |
+| [L440. A restore lost confirmed links for good](L440-a-restore-loses-links.md) | fixed for a player who has a paper of the race | One more request for each link and paper |
+| [L441. A league's `start_by` could overflow its client](L441-start-by-overflows.md) | fixed | None known |
+| [L444. `--league-cert` with the league's own certificate left `join` waiting for ever](L444-the-leagues-own-certificate.md) | fixed | A certificate that is given itself is trusted whatever its names and dates |
+| [L445. A first `join` with no `--league-key` ended in an outage](L445-a-first-join-ends-in-an-outage.md) | fixed | None known |
+| [L460. A database that went back under a running copy had a race rated by its quitter](L460-a-short-rewind.md) | fixed | A restart that lost nothing counts too |
+| [L461. A void's cheater kept its team's gain if a record was rated first](L461-a-voids-cheater-keeps-its-teams-win.md) | fixed | None |
+| [L462. A race that had been undone counted itself as a later race](L462-an-undone-race-ages-itself.md) | fixed | None |
+| [L463. Behind nginx, one client's refused bodies took every copy from everyone](L463-refusals-take-copies-out.md) | fixed | Such a sender keeps its connection for that long |
+| [L464. On PostgreSQL's Unix socket, one paused copy stopped all matching](L464-a-paused-copy-on-a-unix-socket.md) | fixed | Every copy reads the queue ten times a second |
+| [L465. With PgBouncer's default pool, two copies shut out the backup](L465-pgbouncers-pool.md) | open |  |
 
 ## No result, or a player is kept out
 
@@ -186,6 +297,36 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R47. Seats that restarted together split the vote on who comes in first](R47-restarts-together-split-the-vote.md) | fixed | A liar can split one more first round |
 | [R48. A race can be held up with no seat named](R48-held-up-by-nobody.md) | open |  |
 | [R60. A seat that restarted in a long standstill recorded no standings](R60-a-restart-in-a-standstill-records-nothing.md) | fixed, but for standings in which a member is out | None |
+| [R80. A sleeper that quits as it wakes denies the result](R80-a-leaver-that-may-have-given-up.md) | fixed | The rest hear of that leave a fetch later |
+| [R81. After a long fetch, a player never races again](R81-a-long-fetch-never-ends.md) | fixed for a fetch of under a minute, and open for a longer one | A peer whose game is that far behind keeps up to a minute of rolls, where it kept 17 s |
+| [R82. Leaving can block a game for over a minute](R82-a-minute-before-a-still-screen.md) | open |  |
+| [R90. Restarts a second apart can use up the quorum](R90-restarts-in-turn.md) | open |  |
+| [R227. One polite leave in a cut of 50 s costs everyone the result](R227-a-leave-in-a-long-cut.md) | open |  |
+| [R228. A leaver is let go on the strength of a seat that can't vote](R228-a-leave-beside-a-deaf-seat.md) | open |  |
+| [R229. A finished duel has no result if the winner leaves in the loser's hitch](R229-a-leave-in-the-losers-hitch.md) | open |  |
+| [R230. The host's new address ends the race for everyone](R230-the-hosts-new-address-ends-the-race.md) | fixed | A list of the machine's addresses twice a second |
+| [R232. With a stick, an outage of 0.8 s still kept a player out for good](R232-a-stick-and-an-outage-at-40-ms.md) | fixed | Longer runs from a seat with a stick, while it is out |
+| [R233. With a stick, a player who was cut off trails the race to its end](R233-a-stick-never-catches-up.md) | open |  |
+| [R271. If every game loads for 12 s, all leave](R271-all-games-load-at-once.md) | open |  |
+| [R272. A leaver ends `no_quorum` in a race that has a result](R272-a-deaf-leaver-waits-a-minute.md) | open |  |
+| [R302. A relay's death has its players ranked last](R302-a-relays-death-removes-its-players.md) | open |  |
+| [R303. Among three, a restarted seat that loses a link costs the result](R303-a-restart-loses-a-link.md) | open |  |
+| [R305. A crash just as a new process is admitted costs the result](R305-a-crash-at-an-admission.md) | open |  |
+| [R309. Seats that are all back on new addresses never find each other](R309-all-have-moved.md) | open |  |
+| [R323. Liars can stall a race, mostly uncharged](R323-liars-stall-the-race.md) | open |  |
+| [R326. A polite leave shrinks the race, and a later crash costs the result](R326-a-leave-and-a-later-crash.md) | open |  |
+| [R327. An upload at home puts a player out for as long as it lasts](R327-an-upload-at-home.md) | open |  |
+| [R329. With the server dead, a seat that reloads is removed](R329-no-server-no-new-link.md) | open |  |
+| [R330. A player who comes back on a longer route stays out](R330-a-longer-route.md) | open |  |
+| [R331. Two lines with gaps at once freeze everyone](R331-two-gaps-at-once.md) | open |  |
+| [R403. Native seats with about ten addresses each never get a WebRTC link](R403-many-addresses-and-no-link.md) | fixed | Two machines that share only a seventh network no longer meet on it, unless the introducer is there |
+| [R404. One failed lookup leaves a native seat without STUN and TURN for good](R404-one-failed-lookup-loses-stun-and-turn.md) | fixed | A lookup every 2 s for a name that has no IPv4 address |
+| [R405. After a cut of 42 s, a duel of tabs has no result](R405-a-tabs-dial-has-no-time-limit.md) | fixed | A line on which that takes over 5 s every time can't be used |
+| [R406. A tab that has left stops voting once it is hidden](R406-a-hidden-leaver-does-not-vote.md) | fixed | None |
+| [R407. With the server dead, a pause of 35 s ends a browser's link for good](R407-a-dead-server-and-a-long-pause.md) | open |  |
+| [R408. A far guest by the link who comes back after 7 s is removed](R408-a-far-rejoin-by-webrtc-is-slow.md) | open |  |
+| [R422. A long log keeps a restarted player out](R422-a-long-log-keeps-a-rejoiner-out.md) | open |  |
+| [R423. One crash, and a survivor's date that is set, cost the result](R423-a-set-date-costs-the-result.md) | open |  |
 
 ## The checks
 
@@ -197,3 +338,12 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [C4. About a third of the checker's flags were false alarms](C4-false-alarms.md) | fixed in part | None |
 | [C40. The checker blamed a quick restart for the lines that a kill had taken](C40-a-kill-and-a-quick-restart.md) | fixed | In those few frames, the checker can't tell which of the two processes an input came from |
 | [C41. Now and then Wine failed to start a process, and said nothing](C41-wine-fails-to-start.md) | fixed | None to players |
+| [C252. `check` never looked at a late proof](C252-check-ignores-proofs.md) | fixed | None known |
+| [C307. `check` flags a race in which one seat has two glitches](C307-a-second-glitch.md) | open |  |
+| [C311. The gate's searches draw no stick, and at most eight seats](C311-what-the-search-never-draws.md) | open |  |
+| [C334. `check` says that every promise held in races that show a known bug](C334-excuses-pass-for-held.md) | open |  |
+| [C401. A crash could pass the tests behind routers, and luck could fail them](C401-a-crash-passes-the-tests-behind-routers.md) | fixed | Both need a C compiler |
+| [C510. The audit's self-test needed a lucky race](C510-the-audit-needed-a-lucky-race.md) | fixed | None |
+| [C511. The gate's output hid what had failed, and two lanes could take one port](C511-the-gate-hid-its-failures.md) | fixed | A run that fails takes as long as one that passes |
+| [C512. The model's rare mutants hang on their seeds](C512-rare-mutants-hang-on-seeds.md) | fixed in part | None |
+| [C513. The audit flagged a latecomer's vote](C513-a-latecomers-vote.md) | fixed | None |

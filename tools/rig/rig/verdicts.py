@@ -1,4 +1,4 @@
-"""Renews the rig's figures in docs/promises.md: the line that names the code, and the last column of its table."""
+"""Renews the rig's figures in journal/promises-past-runs.md: the line on the code, and the table's last column."""
 
 import re
 from collections import Counter
@@ -7,7 +7,7 @@ from pathlib import Path
 from .known import bug_behind
 from .record import OVERLOADED
 
-DOCUMENT = Path(__file__).resolve().parents[3] / "docs/promises.md"
+DOCUMENT = Path(__file__).resolve().parents[3] / "journal/promises-past-runs.md"
 HEADING, NEXT_HEADING = "### By the rig\n", "### By other means\n"
 
 

@@ -6,8 +6,8 @@ import signal
 from ..case import QUORUM
 from ..record import S, only, outcome
 
-GIVE_UP_S = 60  # P31 says 30: docs/promises.md has why it is longer now
-STAY_S, NEEDED_STAY_S = 20, 80  # P28 says 20 for every leaver: docs/promises.md has why it is longer for some
+GIVE_UP_S = 60
+STAY_S, NEEDED_STAY_S = 20, 80
 INTERVAL = 120  # frames between two checkpoints
 LONG_STOP_S = 10
 
