@@ -17,3 +17,4 @@ The roll is as it was, and so is what a verifier or a replay accepts.
 
 ## Cost
 None if the seat votes on the last frame. If it is there and can't, the result comes up to 2.3 s later.
+A seat that comes back after the finish, lives for up to 1.3 s and dies before it can vote is now last too. A tester saw that in 10 of 886 aimed simulated races, and no result lost.
