@@ -10,7 +10,7 @@ Each removal fixes the removed seat's place against all the rest. So when one me
 | Refuse the ruling that lets a stranger in | It mends one trick, and changes which stored papers verify. |
 | Count the last seat's worst result, as before | Its void puts it last, which lifts everyone, and passes its win to a friend. |
 | Believe nothing of it | A duel whose leaver tied at the line would rate nobody, even with an honest result. |
-| Believe it on every dead heat | Two results can then differ on a pair of others. Either the first counts, or the second moves that pair. |
-| **Believe it only on a dead heat of its own, and the worst for it** | Chosen. A second result can only concede what the first could have. |
+| Believe it only on a dead heat of its own | Built first. A second result then moves no other pair. But an honest race had no winner if two who tied at the line both left, which a tester showed. |
+| **Believe it on every dead heat** | Chosen. Where its results differ, it loses its own, and that of two others is not rated. That takes a cheater as well as the tie. |
 
-Only the last was built. None of the 40 races breaks the rules now. `league season` has no logs, so it can't measure this rule.
+Only the last two were built. None of the 40 races breaks the rules now, dead heats apart. `league season` has no logs, so it can't measure this rule.

@@ -22,6 +22,8 @@ A copy now reads the last note before it reads its clock, and takes back only th
 
 At first a hearing needed `--hearing` seconds with no gap. A tester paused a league for 3.5 s in every 55, or set two copies' clocks 4 s apart, and none ever ended. A note is now taken back only if it is 30 s ahead.
 
+An older copy that ends a gap gives nothing back, and a tester had a hearing cut short so. After such a gap the old rule holds: `a_hearing_begins_anew_after_a_gap_that_an_older_copy_has_ended`.
+
 ## Tests
 `a_copy_whose_clock_is_seconds_behind_leaves_no_gap_for_the_others` in `crates/league/src/uptime/tests.rs`.
 `a_clock_that_was_ahead_holds_up_no_hearing_and_is_no_lasting_outage`,

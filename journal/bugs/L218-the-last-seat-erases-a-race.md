@@ -1,6 +1,6 @@
 # L218. The last seat erased a race that it had lost
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for dead heats. **Found by:** a tester.
 
 ## How it showed
 Left alone, it signed that a seat which the roster lacks was let in. No order was then whole, and all went back to 25.00.
@@ -11,11 +11,15 @@ A seat that is left alone is a quorum, and the league went by what it signed but
 ## Fix
 A log counts only until it leaves fewer than two members (`verdict/alone.rs`), and no certificate counts beside such a log. [The decision](../the-last-seat.md) has the options. Seats that the roster lacks are dropped from any record.
 
+## What failed
+At first its result had no say in a dead heat of two others. A tester showed that an honest race then had no winner: `the_last_seats_one_result_decides_a_photo_finish_of_two_who_left`.
+
 ## What is left
-The last seat's result decides a dead heat of its own. Races of protocols 3 and 4 keep their rules.
+The last seat's result decides dead heats, and a second result that differs un-rates such a pair of others. `the_last_seats_second_result_moves_no_photo_finish_of_two_others` in `known_issues.rs` is expected to fail.
+No rule mends that: either result must count if it is the only one, so to keep the first would go by their order. Races of protocols 3 and 4 keep their rules.
 
 ## Tests
 `neither_the_order_of_papers_nor_what_one_seat_makes_up_moves_another` in `crates/league/tests/service/verdicts.rs`: 16 of its 40 seeds failed before. Also `the_last_two_erase_no_race_by_letting_a_stranger_in`.
 
 ## Cost
-If two leavers tie at the line and only one seat stays, their pair is not rated, and neither has a win.
+A dead heat in such a race is not rated until its result comes.

@@ -20,7 +20,7 @@ Places in a hundred that the friend gains, in `skidline league season --seed 11 
 | at a spin | +3.5 | +2.8 |
 | at a spin while it leads | +1.3 | +1.0 |
 
-The +0.3 comes from the fall of those who led: the watched honest player gains 0.7 by that.
+The +0.3 comes from the fall of those who led: the watched honest player gains 0.7 by that. With the default arguments that row is just over the season's limit of 0.5, so `league season` exits 1.
 
 ## What is left
 A void just after a spin still spares the friend a defeat that no standings show yet. Its papers are those of a stranger's void, so any rule that cost the friend would cost every honest leader too.

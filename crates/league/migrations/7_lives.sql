@@ -5,7 +5,8 @@ CREATE TABLE lives (
 );
 CREATE INDEX lives_by_age ON lives (race);
 
--- See `LostResult`.
-CREATE TABLE lost_results (
-    race TEXT COLLATE "C" PRIMARY KEY
+-- See `Loss`.
+CREATE TABLE losses (
+    race TEXT COLLATE "C" PRIMARY KEY,
+    lost BIGINT NOT NULL
 );

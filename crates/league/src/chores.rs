@@ -42,7 +42,11 @@ async fn note_uptime(league: &League) -> Result<uptime::Uptime> {
 }
 
 async fn close_hearings(league: &League) -> Result<()> {
-    league.counter.close_hearings(&league.database, note_uptime(league).await?).await
+    let uptime = note_uptime(league).await?;
+    if uptime.up_at < uptime.up_since + league.settings.hearing_ms() {
+        return Ok(());
+    }
+    league.counter.close_hearings(&league.database, uptime).await
 }
 
 /// A bounded amount at a time, so that it catches up after an outage too.

@@ -3,7 +3,7 @@
 //! After a restore, or with an old disk, nothing in the database says that it is old. But its players hold the league's own
 //! signature on each roster and for each paper. So they ask whether it still has those, and hand in what it has not.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use serde::Deserialize;
@@ -15,7 +15,7 @@ use skidline_terminal::warn;
 use crate::League;
 use crate::counting::Gist;
 use crate::database::list;
-use crate::tables::{LostResult, Race};
+use crate::tables::{Loss, Race};
 
 /// The races for which the league has signed one of `receipts`, and lacks its paper.
 pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec<String>> {
@@ -37,17 +37,29 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
     };
     let is_ours = |signed: &Signed| signed.open::<Receipt>(&league.public_key()).is_some();
     let lost = receipts.iter().filter(|(receipt, signed)| !is_kept(receipt) && is_ours(signed));
-    let lost = Vec::from_iter(lost.map(|it| &it.0));
-    let results =
-        BTreeSet::from_iter(lost.iter().filter(|it| it.result.is_some()).map(|it| &it.race));
-    let results = Vec::from_iter(results.into_iter().map(|race| LostResult { race }));
-    connection.insert::<_, Value>(&results, "NOTHING").await?;
-    let lost = BTreeSet::from_iter(lost.iter().map(|it| it.race.clone()));
+    let mut losses = BTreeMap::new();
+    for (receipt, _) in lost {
+        let shown = match receipt {
+            Receipt { result: Some(_), .. } => Race::RESULT_LOST,
+            Receipt { is_for_a_record: true, .. } => Race::MAYBE_LOST,
+            _ => Race::LOST,
+        };
+        let most = losses.entry(receipt.race.clone()).or_insert(shown);
+        *most = shown.max(*most);
+    }
+    let lost = Vec::from_iter(losses.keys().cloned());
+    let losses = Vec::from_iter(losses.into_iter().map(|(race, lost)| Loss { race, lost }));
+    connection
+        .insert::<_, Value>(
+            &losses,
+            "UPDATE SET lost = excluded.lost WHERE losses.lost < excluded.lost",
+        )
+        .await?;
     if !lost.is_empty() {
         connection.run(&mark_as_lost(), [list(&lost)]).await?;
     }
     lost.iter().for_each(|race| tell(league, "a confirmed paper", race));
-    Ok(Vec::from_iter(lost))
+    Ok(lost)
 }
 
 /// Takes back the race of a call that the league has signed, if it lacks it.
@@ -65,9 +77,8 @@ pub async fn recall(league: &League, call: &Call) -> Result<()> {
 /// A race whose hearing was over before the loss stays as it was heard.
 fn mark_as_lost() -> String {
     format!(
-        "UPDATE races SET lost = CASE WHEN EXISTS (SELECT 1 FROM lost_results WHERE race = id) THEN {} ELSE {} END
-         WHERE id IN LIST($1) AND state IN ('open', 'reported')",
-        Race::RESULT_LOST,
+        "UPDATE races SET lost = COALESCE((SELECT lost FROM losses WHERE race = id), {0})
+         WHERE id IN LIST($1) AND (state IN ('open', 'reported') OR lost = {0})",
         Race::LOST
     )
 }

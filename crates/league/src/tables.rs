@@ -16,9 +16,9 @@ use crate::rating::{Change, Fate, Form, Note};
 macro_rules! table {
     ($row:ty, $name:literal, $key:literal, $($rest:ident)*) => {
         impl Table for $row {
-            const NAME: &'static str = $name;
-            const KEY: &'static str = $key;
-            const REST: &'static [&'static str] = &[$(stringify!($rest)),*];
+            const NAME: &str = $name;
+            const KEY: &str = $key;
+            const REST: &[&str] = &[$(stringify!($rest)),*];
         }
     };
 }
@@ -138,9 +138,9 @@ impl Race {
     pub const NOT_LOST: i64 = 0;
     /// Its database is known to be from before some of the race. The commands for a restore write this number.
     pub const LOST: i64 = 1;
-    /// It was down, or its database went back, between the call and the end of the hearing.
+    /// It was down, or its database went back, between the call and the end of the hearing. Or receipts show a lost record, and no result.
     pub const MAYBE_LOST: i64 = 2;
-    /// It has a [`LostResult`].
+    /// A receipt shows that it had a result, which it has lost.
     pub const RESULT_LOST: i64 = 3;
 
     pub fn called(call: &Call, now: i64) -> Race {
@@ -265,12 +265,13 @@ impl CalledLife {
     }
 }
 
-/// A receipt has shown that this race had a result which the database lacks. It may lack the race too.
+/// What the receipts for a race's lost papers say of [`Race::lost`]. The database may lack the race too.
 #[derive(Serialize)]
-pub struct LostResult<'a> {
-    pub race: &'a String,
+pub struct Loss {
+    pub race: String,
+    pub lost: i64,
 }
-table!(LostResult<'_>, "lost_results", "race",);
+table!(Loss, "losses", "race", lost);
 
 /// This player was given its call in time for the start.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -20,12 +20,14 @@ const GAP_MS: i64 = 3000;
 const LONG_GAP_MS: i64 = 30_000;
 /// A copy that has had no request for this long can't know that one would reach it.
 const QUIET: Duration = Duration::from_secs(30);
-const LAST_NOTE: &str = "SELECT up_at, down_until FROM league";
+const LAST_NOTE: &str = "SELECT up_at, up_since, down_until FROM league";
 
 #[derive(Clone, Copy, Deserialize)]
 pub struct Uptime {
     /// The latest note.
     pub up_at: i64,
+    /// The end of the last gap for which no hearing was given its time back: an older copy ended it, or a clock was set back.
+    pub up_since: i64,
     /// The end of the last outage: a gap that was long, or that a copy's start or first request has ended, or a change of the
     /// database's server. Players may have given up on handing in meanwhile, or what they handed in may have been lost.
     pub down_until: i64,
@@ -84,16 +86,15 @@ async fn write(
     // Such a note was made by a clock that has been set back since. One that is only a little ahead is another copy's.
     let [up_at, down_until] = [(last.up_at, LONG_GAP_MS), (last.down_until, GAP_MS)]
         .map(|(it, slack)| if it > now + slack { it } else { -1 });
-    // Only older copies read `up_since`.
     let sql = format!(
         "UPDATE league SET
             up_at = CASE WHEN up_at < $1 OR up_at = $3 THEN $1 ELSE up_at END,
-            up_since = CASE WHEN up_at < $1 - {GAP_MS} OR up_at = $3 THEN $1 ELSE up_since END,
+            up_since = CASE WHEN up_at = $3 THEN $1 ELSE up_since END,
             down_until = CASE WHEN up_at > 0 AND up_at < $1 - {LONG_GAP_MS} THEN $1
                 WHEN down_until = $4 THEN $1
                 WHEN up_at < $2 - {GAP_MS} AND $5 < $2 THEN $2
                 WHEN down_until < $5 THEN $5 ELSE down_until END
-        WHERE up_at >= $6 RETURNING up_at, down_until"
+        WHERE up_at >= $6 RETURNING up_at, up_since, down_until"
     );
     let times = [now, opened, up_at, down_until, server_changed, last.up_at].map(Into::into);
     // If the notes have gone back since `last`, the next one sees to that gap.

@@ -63,6 +63,8 @@ struct Case {
     /// In seat order.
     keys: Vec<PublicKey>,
     papers: Vec<Paper>,
+    /// Those that it was last rated by, if that placed anybody.
+    old_papers: Vec<Paper>,
     /// Of the papers that are yet to be saved.
     new_slots: BTreeSet<String>,
     /// What it has done to its players so far.
@@ -177,12 +179,13 @@ async fn open(
     let mut cases = BTreeMap::new();
     for race in transaction.select::<Race>(&sql, [list(filings.iter().map(|it| &it.race))]).await? {
         let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
-        let (papers, new_slots, placings, is_to_stamp, is_to_rate, is_to_judge) =
+        let (papers, old_papers, new_slots, placings, is_to_stamp, is_to_rate, is_to_judge) =
             Default::default();
         let case = Case {
             race,
             keys,
             papers,
+            old_papers,
             new_slots,
             placings,
             is_to_stamp,
@@ -202,6 +205,11 @@ async fn open(
         let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
         let placings = transaction.select(sql, [list(&known)]).await?;
         share_out(placings, &mut cases, |it| &mut it.placings)?;
+    }
+    for case in
+        cases.values_mut().filter(|it| it.placings.iter().any(|it| it.change.place.is_some()))
+    {
+        case.old_papers.clone_from(&case.papers);
     }
     Ok(cases)
 }
@@ -356,6 +364,13 @@ impl Case {
         Ok(said(&all)? != said(&all[1..])?)
     }
 
+    /// What `papers` add up to, with every cheater that the race is known to have.
+    fn verdict(&self, papers: &[Paper]) -> Result<impl PartialEq + use<>> {
+        let (state, mut fates, result) = judge(&self.race, papers, Seats::first(self.keys.len()))?;
+        blame(&mut fates, cheaters(&self.papers));
+        Ok((state, fates, result))
+    }
+
     /// More signatures leave the folio as it is, so that every copy of a result has the same receipt.
     fn stamp(&mut self, turned: Option<Folio>) {
         let result = self.race.result;
@@ -421,6 +436,10 @@ impl Case {
         (handouts, latest): (&[Handout], &BTreeMap<PublicKey, String>),
         now: i64,
     ) -> Result<Vec<Placing>> {
+        // Or a paper with no news would have a race of an earlier release rated by the rules of this one.
+        if self.is_to_judge && !self.old_papers.is_empty() {
+            self.is_to_judge = self.verdict(&self.papers)? != self.verdict(&self.old_papers)?;
+        }
         let keys = &self.keys;
         let earlier = |key: &PublicKey| self.placings.iter().find(|it| it.key == *key);
         let form = |key| earlier(key).map(|it| it.before).or(players.get(key).map(|it| it.form));

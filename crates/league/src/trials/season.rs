@@ -111,9 +111,7 @@ pub fn run(arguments: &Arguments) -> bool {
                 With::NobodyInADuel | With::Friends => *when != When::Losing,
                 With::ACheater => matches!(when, When::Spun | When::SpunWhileLeading),
             };
-            // The leaders of voids fall behind, which lifts every bystander.
-            let by_chance = CHANCE + if with == With::ACheater { honest.max(0.0) } else { 0.0 };
-            is_sound &= (quitter <= by_chance || is_excused) && honest.min(among) >= -A_FEW;
+            is_sound &= (quitter <= CHANCE || is_excused) && honest.min(among) >= -A_FEW;
         }
     }
     is_sound

@@ -13,13 +13,14 @@ async fn database() -> (Database, TempDir) {
 #[tokio::test]
 async fn a_note_that_comes_a_minute_late_makes_no_outage() {
     let (database, _folder) = database().await;
-    let (began, new) = (1_000_000, Uptime { up_at: 0, down_until: 0 });
+    let (began, new) = (1_000_000, Uptime { up_at: 0, up_since: 0, down_until: 0 });
     let (connection, gaps) =
         (&mut database.connect().await.unwrap(), "SELECT up_since, down_until FROM league");
     let first = write(connection, &new, [began, began, 0]).await.unwrap();
     let before: Vec<Value> = connection.select(gaps, []).await.unwrap();
     connection.run("UPDATE league SET up_at = up_at + 60000", []).await.unwrap();
     let last = write(connection, &first, [began + 1000, began, 0]).await.unwrap();
+    assert_eq!(last.up_at, began + 60_000);
     write(connection, &last, [began + 61_000, began, 0]).await.unwrap();
     assert_eq!(connection.select::<Value>(gaps, []).await.unwrap(), before);
 }
@@ -28,7 +29,23 @@ async fn a_note_that_comes_a_minute_late_makes_no_outage() {
 async fn a_copy_whose_clock_is_seconds_behind_leaves_no_gap_for_the_others() {
     let (database, _folder) = database().await;
     let (connection, new) =
-        (&mut database.connect().await.unwrap(), Uptime { up_at: 0, down_until: 0 });
+        (&mut database.connect().await.unwrap(), Uptime { up_at: 0, up_since: 0, down_until: 0 });
     let ahead = write(connection, &new, [1_010_000, 0, 0]).await.unwrap();
     assert_eq!(write(connection, &ahead, [1_000_000, 0, 0]).await.unwrap().up_at, ahead.up_at);
+}
+
+#[tokio::test]
+async fn a_hearing_whose_end_passes_in_a_gap_keeps_the_time_that_it_had_left() {
+    let ((database, _folder), now) = (database().await, unix_ms());
+    let run = async |sql: String| {
+        database.connect().await.unwrap().select::<Value>(&sql, []).await.unwrap()
+    };
+    run(format!("UPDATE league SET up_at = {now} - 1200000")).await;
+    run(format!(
+        "INSERT INTO races VALUES ('0', '', '[]', 'reported', NULL, 0, {now} - 600000, 0, 'null')"
+    ))
+    .await;
+    let back_at = note(&database, &Door::new(), 3_600_000).await.unwrap().up_at;
+    assert!(back_at >= now);
+    assert_eq!(run("SELECT due FROM races".into()).await[0]["due"], back_at + 600_000);
 }

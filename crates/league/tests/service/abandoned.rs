@@ -495,6 +495,23 @@ async fn a_hearing_adds_up_the_time_in_which_the_league_was_up() {
     field.until_rated(&race).await;
 }
 
+/// That copy has only noted when the gap ended, and given no hearing its time back.
+#[tokio::test]
+async fn a_hearing_begins_anew_after_a_gap_that_an_older_copy_has_ended() {
+    let field = Field::open("--hearing 3600").await;
+    let race = field.race().await;
+    report(&field, &race, "7", 120, "76543210").await;
+    // A new league's first note ends a gap too.
+    field.until_found("SELECT id FROM league WHERE up_at > 0").await;
+    field.sql(&format!("UPDATE league SET up_since = {}", field.copies[0].now_ms())).await;
+    let now = field.copies[0].now_ms();
+    field.sql(&format!("UPDATE races SET due = {now} + 1")).await;
+    field.until_found(&format!("SELECT id FROM league WHERE up_at > {now} + 3000")).await;
+    assert_eq!(field.page(&race).await.state, RaceState::Reported);
+    field.sql("UPDATE league SET up_since = 0").await;
+    field.until_rated(&race).await;
+}
+
 /// The league has lost papers, or was down. The last seat has lost the race, and hands in nothing.
 #[tokio::test]
 async fn places_that_the_log_has_fixed_are_rated_whoever_is_silent() {

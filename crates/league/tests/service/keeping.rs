@@ -410,3 +410,14 @@ async fn a_key_that_cannot_be_looked_at_is_not_replaced() {
             .contains("league.key")
     );
 }
+
+/// The commands for a restore have marked the race. Its winner, who had a receipt for the result, is away.
+#[tokio::test]
+async fn a_restore_gives_a_duels_loser_no_win() {
+    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
+    let kept = Kept::abandoned(field.race().await, 0);
+    field.sql("UPDATE races SET lost = 1").await;
+    kept.hand_in(&field).await;
+    field.until_rated(&kept.race).await;
+    assert_eq!(field.places(&kept.race).await, "--");
+}

@@ -200,3 +200,10 @@ async fn a_database_may_be_named_by_two_hosts() {
     let why = format!("{:#}", skidline_league::League::open(settings).await.err().unwrap());
     assert!(!why.contains("invalid port"), "known issue L325: neither is tried: {why}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue L218")]
+async fn the_last_seats_second_result_moves_no_photo_finish_of_two_others() {
+    let places = crate::verdicts::places_after_a_photo_finish(&["012", "102"]).await;
+    assert_eq!(places, "123", "known issue L218: their pair is no longer rated");
+}

@@ -167,11 +167,14 @@ async fn neither_the_order_of_papers_nor_what_one_seat_makes_up_moves_another() 
             hand_in(&field, &race, &papers[1..]).await;
             tables.push(table(&field, &race).await);
         }
-        // Only the last seat can say who won its own dead heat.
-        let has_a_say = story.leavers.len() == 3 && story.dead_heat.contains(story.liar);
+        // Only the last seat can say who won a dead heat.
+        let team = |seat: Seat| story.teams.get(seat.index()).map_or(seat.index(), |&it| it.into());
+        let has_a_say = |seat| {
+            story.leavers.len() == 3 && story.dead_heat.iter().any(|it| team(it) == team(seat))
+        };
         let is_moved =
-            |seat: usize| seat != story.liar.index() && tables[0][seat] != tables[1][seat];
-        if tables[1] != tables[2] || !has_a_say && (0..4).any(is_moved) {
+            |seat: Seat| !has_a_say(seat) && tables[0][seat.index()] != tables[1][seat.index()];
+        if tables[1] != tables[2] || seats("0123").without(story.liar).iter().any(is_moved) {
             broken.push(format!("seed {seed}, {story:?}: {tables:#?}"));
         }
     }
@@ -343,4 +346,37 @@ async fn a_race_that_was_undone_is_no_older_for_that() {
     field.proof(&race, &race.start().late_proof(vec![race.start().fork(seat(0))])).await.unwrap();
     let standings = field.standings(&race).await;
     assert!((standings[0].fine - standings[3].fine).abs() < 1e-9, "{standings:?}");
+}
+
+/// Seats 0 and 1 cross the line in one frame, and leave. Seat 2 signs a result with each of `rankings`.
+pub async fn places_after_a_photo_finish(rankings: &[&str]) -> String {
+    let field = Field::open("--seats 3").await;
+    let race = field.race().await;
+    for ranking in rankings {
+        let mut notary = race.start();
+        notary.signers = seats("12");
+        notary.rule(leaving(seat(0), Some((Seats::NONE, seats("1")))));
+        notary.rule(leaving(seat(1), Some((Seats::NONE, seats("0")))));
+        notary.signers = seats("2");
+        field.result(&race, &notary.finish(order(ranking))).await.unwrap();
+    }
+    field.places(&race).await
+}
+
+#[tokio::test]
+async fn the_last_seats_one_result_decides_a_photo_finish_of_two_who_left() {
+    assert_eq!(places_after_a_photo_finish(&["102"]).await, "213");
+}
+
+#[tokio::test]
+async fn a_record_with_no_news_leaves_a_race_as_an_earlier_release_rated_it() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let record = |by| race.start().abandon(seat(by), Seats::NONE, Frame(120), &order("0123"));
+    field.record(&race, &record(1)).await.unwrap();
+    field.until_rated(&race).await;
+    field.sql("UPDATE placings SET place = 5 - place").await;
+    let before = table(&field, &race).await;
+    field.record(&race, &record(2)).await.unwrap();
+    assert_eq!(table(&field, &race).await, before);
 }

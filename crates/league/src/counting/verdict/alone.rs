@@ -2,8 +2,6 @@
 //!
 //! So the log counts only up to there. It has ordered every pair by then, but for dead heats.
 
-use std::cmp::Ordering;
-
 use skidline_protocol::wire::{Entry, Lineup};
 use skidline_sync::{Seat, Seats};
 
@@ -35,7 +33,7 @@ impl Alone {
         self.lineup.members() & self.showed_up
     }
 
-    /// `finishes` are the last seat's results. They decide only a dead heat of its own, and the worst for it counts.
+    /// `finishes` are the last seat's results. They decide only dead heats: its own by the worst for it, and others' if they agree.
     pub fn fates(&self, finishes: &[&[Fate]]) -> Vec<Fate> {
         let &Alone { ref lineup, seats, showed_up } = self;
         let removed = Vec::from_iter(lineup.removals().into_iter().map(|it| it.1));
@@ -45,14 +43,17 @@ impl Alone {
         let by = |fates: &[Fate], one: Seat, other: Seat| {
             fates.get(one.index())?.against(other.index(), fates.get(other.index())?)
         };
-        let conceded = |last, other| {
-            let said = finishes.iter().filter_map(|it| by(it, last, other));
-            said.max().filter(|_| self.last().contains(last))
+        let by_finishes = |one, other| {
+            let said = finishes.iter().filter_map(|it| by(it, one, other));
+            let (best, worst) = (said.clone().min(), said.max());
+            match [one, other].map(|it| self.last().contains(it)) {
+                [true, _] => worst,
+                [_, true] => best,
+                _ => best.filter(|_| best == worst),
+            }
         };
         let mut fates = by_pairs(seats, showed_up, Seats::NONE, |one, other| {
-            by(&fixed, one, other)
-                .or(conceded(one, other))
-                .or(conceded(other, one).map(Ordering::reverse))
+            by(&fixed, one, other).or(by_finishes(one, other))
         });
         // As in a result, where a no-show that was removed later is ahead of a quitter.
         for (behind, seat) in lineup.last_places().into_iter().rev().enumerate() {
