@@ -39,4 +39,4 @@ never did. So no abandoned race fines anyone now ([L13](L13-fined-for-outwaiting
 ## Cost
 A league whose key comes from `keygen` needs `init` once. Each player makes [one more request](../receipts.md) every 30 s.
 There are two new routes. After a restore, races count in the order of their return, so ratings are near what they were and not the same.
-If a quorum of a lost race never hands in a record, it is [never rated](L319-a-restore-unrates-a-race.md). A game with its own client has to ask for itself.
+If a seat of a lost race never hands in a record, it is [never rated](L319-a-restore-unrates-a-race.md). A game with its own client has to ask for itself.

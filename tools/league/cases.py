@@ -623,7 +623,7 @@ async def upgrade_beside_a_filing(rig):
     added |= dict(league="up_at up_since down_until")
     for table, columns in added.items():
         pg.select("; ".join(f"ALTER TABLE {table} DROP COLUMN IF EXISTS {it}" for it in columns.split()))
-    pg.select("DROP TABLE IF EXISTS handouts, names, books, lives, losses")
+    pg.select("DROP TABLE IF EXISTS handouts, names, books, lives")
     pg.select("DELETE FROM _sqlx_migrations WHERE version > 1")
     with closing(psycopg2.connect(pg.url())) as filing:
         filing.cursor().execute("SELECT * FROM races FOR UPDATE")

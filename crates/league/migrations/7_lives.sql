@@ -4,9 +4,3 @@ CREATE TABLE lives (
     race TEXT COLLATE "C" NOT NULL
 );
 CREATE INDEX lives_by_age ON lives (race);
-
--- See `Loss`.
-CREATE TABLE losses (
-    race TEXT COLLATE "C" PRIMARY KEY,
-    lost BIGINT NOT NULL
-);

@@ -3,7 +3,7 @@
 //! After a restore, or with an old disk, nothing in the database says that it is old. But its players hold the league's own
 //! signature on each roster and for each paper. So they ask whether it still has those, and hand in what it has not.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use serde::Deserialize;
@@ -15,7 +15,7 @@ use skidline_terminal::warn;
 use crate::League;
 use crate::counting::Gist;
 use crate::database::list;
-use crate::tables::{Loss, Race};
+use crate::tables::Race;
 
 /// The races for which the league has signed one of `receipts`, and lacks its paper.
 pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec<String>> {
@@ -37,50 +37,24 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
     };
     let is_ours = |signed: &Signed| signed.open::<Receipt>(&league.public_key()).is_some();
     let lost = receipts.iter().filter(|(receipt, signed)| !is_kept(receipt) && is_ours(signed));
-    let mut losses = BTreeMap::new();
-    for (receipt, _) in lost {
-        let shown = match receipt {
-            Receipt { result: Some(_), .. } => Race::RESULT_LOST,
-            Receipt { is_for_a_record: true, .. } => Race::MAYBE_LOST,
-            _ => Race::LOST,
-        };
-        let most = losses.entry(receipt.race.clone()).or_insert(shown);
-        *most = shown.max(*most);
-    }
-    let lost = Vec::from_iter(losses.keys().cloned());
-    let losses = Vec::from_iter(losses.into_iter().map(|(race, lost)| Loss { race, lost }));
-    connection
-        .insert::<_, Value>(
-            &losses,
-            "UPDATE SET lost = excluded.lost WHERE losses.lost < excluded.lost",
-        )
-        .await?;
+    let lost = BTreeSet::from_iter(lost.map(|(it, _)| it.race.clone()));
     if !lost.is_empty() {
-        connection.run(&mark_as_lost(), [list(&lost)]).await?;
+        let sql = "UPDATE races SET lost = $2 WHERE id IN LIST($1)";
+        connection.run(sql, [list(&lost), Race::LOST.into()]).await?;
     }
     lost.iter().for_each(|race| tell(league, "a confirmed paper", race));
-    Ok(lost)
+    Ok(Vec::from_iter(lost))
 }
 
 /// Takes back the race of a call that the league has signed, if it lacks it.
 pub async fn recall(league: &League, call: &Call) -> Result<()> {
     let mut transaction = league.database.begin().await?;
-    let race = [Race::called(call, unix_ms())];
+    let race = [Race { lost: Race::LOST, ..Race::called(call, unix_ms()) }];
     if !transaction.insert::<_, Value>(&race, "NOTHING RETURNING id").await?.is_empty() {
-        transaction.run(&mark_as_lost(), [list([call.roster.race()])]).await?;
         tell(league, "the roster", call.roster.race());
     }
     transaction.vouch().await?;
     transaction.commit().await
-}
-
-/// A race whose hearing was over before the loss stays as it was heard.
-fn mark_as_lost() -> String {
-    format!(
-        "UPDATE races SET lost = COALESCE((SELECT lost FROM losses WHERE race = id), {0})
-         WHERE id IN LIST($1) AND (state IN ('open', 'reported') OR lost = {0})",
-        Race::LOST
-    )
 }
 
 #[derive(Deserialize)]

@@ -138,10 +138,8 @@ impl Race {
     pub const NOT_LOST: i64 = 0;
     /// Its database is known to be from before some of the race. The commands for a restore write this number.
     pub const LOST: i64 = 1;
-    /// It was down, or its database went back, between the call and the end of the hearing. Or receipts show a lost record, and no result.
+    /// It was down, or its database went back, between the call and the end of the hearing.
     pub const MAYBE_LOST: i64 = 2;
-    /// A receipt shows that it had a result, which it has lost.
-    pub const RESULT_LOST: i64 = 3;
 
     pub fn called(call: &Call, now: i64) -> Race {
         Race {
@@ -264,14 +262,6 @@ impl CalledLife {
         Bytes::of(&[&ticket.key.0[..], &ticket.life.0].concat())
     }
 }
-
-/// What the receipts for a race's lost papers say of [`Race::lost`]. The database may lack the race too.
-#[derive(Serialize)]
-pub struct Loss {
-    pub race: String,
-    pub lost: i64,
-}
-table!(Loss, "losses", "race", lost);
 
 /// This player was given its call in time for the start.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
