@@ -30,10 +30,8 @@ const ASK: (Duration, Duration) = (Duration::from_millis(500), Duration::from_se
 const RENEWAL: Duration = Duration::from_secs(2);
 /// A request to a TURN server is repeated at this pace, and this often. The usual ever longer waits would outlast the rejoin window.
 const REPEATS: (Duration, u32) = (Duration::from_millis(500), 80);
-/// Of IPv4 and of IPv6. `str0m` keeps 100 pairs of candidates, and drops those by STUN and TURN first.
-const MOST_HOSTS: (usize, usize) = (6, 3);
-/// How many of the first ask the servers. Each gets two more candidates by that.
-const MOST_ASKING: usize = 2;
+/// Of each version of IP. `str0m` keeps 100 pairs of candidates, and drops those by STUN and TURN first.
+const MOST_HOSTS: usize = 3;
 const MOST_SOCKETS: usize = 256;
 const MOST_SERVERS: usize = 16;
 const MOST_CANDIDATES: usize = 24;
@@ -136,8 +134,7 @@ impl Sockets {
     }
 
     pub fn add_server(&mut self, address: SocketAddr, server: &IceServer) {
-        let is_in_use =
-            |local: &SocketAddr| self.in_use.iter().take(MOST_ASKING).any(|&it| it == local.ip());
+        let is_in_use = |local: &SocketAddr| self.in_use.contains(&local.ip());
         for local in self.sockets.iter().map(|it| it.0).filter(|it| it.is_ipv4() && is_in_use(it)) {
             if self.servers.len() == MOST_SERVERS {
                 self.servers.retain(|it| is_in_use(&it.local));
@@ -304,8 +301,8 @@ fn best_of(mut all: Vec<IpAddr>, first: &[Option<IpAddr>]) -> Vec<IpAddr> {
     // A machine is the router of the networks that it makes for containers, and those lead to no other player.
     let is_a_routers = |it| matches!(it, IpAddr::V4(ip) if ip.octets()[3] == 1);
     all.sort_by_key(|&it| (!first.contains(&Some(it)), is_a_routers(it)));
-    let best = |is_ipv4, most| all.iter().filter(move |it| it.is_ipv4() == is_ipv4).take(most);
-    best(true, MOST_HOSTS.0).chain(best(false, MOST_HOSTS.1)).copied().collect()
+    let best = |is_ipv4| all.iter().filter(move |it| it.is_ipv4() == is_ipv4).take(MOST_HOSTS);
+    best(true).chain(best(false)).copied().collect()
 }
 
 /// Sends what is due, and says whether the client is still of use.
