@@ -16,3 +16,7 @@ A locked folder is used all the same if its seat's lock is held, and has been fr
 
 ## Cost
 Among players who share a folder and give no names, a latecomer can take a frozen seat as it can a dead one (D85).
+
+## What failed
+A tester woke the frozen launch of `join --league`. It queued again, took the next call and reached nobody, so its player was removed, in 3 of 4.
+A launch that was passed over now ends instead of queueing. `a_holder_that_wakes_finds_that_it_was_passed_over` in `crates/net/src/seat_lock/tests.rs` tests the lock's part of that.

@@ -5,6 +5,8 @@
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::time::{Duration, SystemTime};
 use std::{env, io, thread};
@@ -34,6 +36,7 @@ const FORGOTTEN: Duration = Duration::from_secs(3600);
 pub struct SeatLock {
     beats: SyncSender<()>,
     next_beat: Time,
+    is_passed_over: Arc<AtomicBool>,
 }
 
 /// Why a launch may not have its seat.
@@ -79,10 +82,17 @@ impl SeatLock {
         }
     }
 
+    /// Whether, at the last beat, a launch was running that had gone on while this process was frozen.
+    pub fn is_passed_over(&self) -> bool {
+        self.is_passed_over.load(Relaxed)
+    }
+
     fn take_in(places: Vec<PathBuf>, name: String, gives_way: bool) -> Result<SeatLock, SeatTaken> {
         let ((answer, answers), (beats, its_beats)) = (channel(), sync_channel(1));
+        let is_passed_over = Arc::new(AtomicBool::new(false));
+        let its_flag = is_passed_over.clone();
         let keep = move || {
-            if let Err(error) = keep(&places, &name, gives_way, answer, its_beats) {
+            if let Err(error) = keep(&places, &name, gives_way, answer, its_beats, &its_flag) {
                 tracing::warn!(target: "skidline", "a second launch is not kept out: {error}");
             }
         };
@@ -90,7 +100,7 @@ impl SeatLock {
             thread::Builder::new().name("skidline-lock".into()).spawn(keep);
         let mut answers = std::iter::from_fn(|| answers.recv_timeout(PATIENCE).ok());
         answers.find_map(|it| it).unwrap_or(Ok(()))?;
-        Ok(SeatLock { beats, next_beat: now() })
+        Ok(SeatLock { beats, next_beat: now(), is_passed_over })
     }
 }
 
@@ -101,6 +111,7 @@ fn keep(
     gives_way: bool,
     answer: Sender<Answer>,
     beats: Receiver<()>,
+    is_passed_over: &AtomicBool,
 ) -> io::Result<()> {
     let folder = folder_in(places)?;
     // Those who go on beside a frozen holder contend for the next file, and so on.
@@ -125,12 +136,14 @@ fn keep(
     let _it_may_have_gone_on = answer.send(Some(Ok(())));
     let _they_are_only_empty_files = sweep(&folder);
     let mut files = Vec::from_iter(passed.into_iter().chain([(own, is_held)]));
+    let next = folder.join(format!("{name}{}", "+".repeat(files.len())));
     // One that races beside a frozen holder stamps that file too, and takes it when it can.
     for () in beats {
         for (file, is_held) in &mut files {
             *is_held = *is_held || try_lock(file)?;
             file.set_modified(SystemTime::now())?;
         }
+        is_passed_over.store(is_locked(&next).unwrap_or(false), Relaxed);
     }
     // A child that was forked meanwhile would keep them.
     files.iter().filter(|it| it.1).try_for_each(|it| it.0.unlock())
@@ -186,6 +199,11 @@ fn try_lock(file: &File) -> io::Result<bool> {
         Err(TryLockError::WouldBlock) => Ok(false),
         locked => Ok(locked.map(|()| true)?),
     }
+}
+
+fn is_locked(path: &Path) -> io::Result<bool> {
+    let file = File::open(path)?;
+    if try_lock(&file)? { file.unlock().map(|()| false) } else { Ok(true) }
 }
 
 fn sweep(folder: &Path) -> io::Result<()> {

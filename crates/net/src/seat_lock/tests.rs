@@ -71,6 +71,20 @@ fn a_launch_goes_on_once_the_holder_has_been_frozen_for_three_seconds_and_keeps_
 }
 
 #[test]
+fn a_holder_that_wakes_finds_that_it_was_passed_over() {
+    let place = tempdir().unwrap();
+    let mut first = take(&place, "seat").unwrap();
+    let _second = take(&place, "seat").unwrap();
+    assert!(!first.is_passed_over());
+    let woken = now();
+    while !first.is_passed_over() {
+        assert!(now() - woken < 10 * FROZEN);
+        first.beat();
+        thread::sleep(RETRY);
+    }
+}
+
+#[test]
 fn only_old_locks_that_nobody_holds_are_removed() {
     let place = tempdir().unwrap();
     let folder = own_folder(place.path()).unwrap();
