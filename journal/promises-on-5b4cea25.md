@@ -20,3 +20,4 @@ The core's record was held to P1 to P24, P26 to P49, P59 to P61, P71 to P81 and 
 - The page seems never to save a late proof, and waits for ever on a stuck IndexedDB.
 - Native seats never release a TURN allocation.
 - `peer --trace KEY_FILE` appends to the key.
+- With the server dead, two changes of address 4 s apart removed a guest by the link, once, on later code.

@@ -226,7 +226,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L214. A receipt named a folio from before its paper](L214-a-folio-older-than-its-paper.md) | fixed | A record or proof that comes again costs a write |
 | [L215. A player with 4,000 old receipts never found out a loss](L215-a-veteran-finds-no-loss.md) | fixed | By arithmetic, 6,000 receipts take 5 minutes online to look through, and 20 to renew |
 | [L216. A ranked player who had rejoined could not give its race back after a restore](L216-a-rejoiner-has-no-call.md) | fixed | One sync before the start, which waits for a second at most |
-| [L218. The last seat erased a race that it had lost](L218-the-last-seat-erases-a-race.md) | fixed | If two leavers tie at the line and only one seat stays, their pair is not rated, and neither has a win |
+| [L218. The last seat erased a race that it had lost](L218-the-last-seat-erases-a-race.md) | fixed, but for dead heats | A dead heat in such a race is not rated until its result comes |
 | [L219. A league that was cut off rated by a quitter's record](L219-a-league-that-is-cut-off.md) | fixed | A league with no visitors looks like one that is cut off |
 | [L220. A quitter's defeat was erased if its rival left too](L220-a-defeat-that-no-paper-shows.md) | fixed | One more file for such a race |
 | [L221. A healthy copy answered from a primary that had been replaced](L221-answers-from-a-replaced-primary.md) | fixed | On PostgreSQL each read of a page costs a commit, and pages are 503 while the standby is down |
@@ -248,7 +248,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L273. The documented backup and restore of SQLite failed the second time](L273-backups-fail-the-second-time.md) | fixed | None |
 | [L301. The order of a proof and a result changed a rating](L301-the-order-of-two-papers.md) | fixed | None |
 | [L316. A friend's void gave an early leader the win](L316-a-friends-void.md) | fixed for the win and the gain, and open for a defeat that is forestalled | An honest leader gains nothing from a race that a stranger voids |
-| [L319. A restore unrated an abandoned race for good](L319-a-restore-unrates-a-race.md) | fixed, but for a race of which a quorum is silent | A race may be rated by older standings until a lost record is back |
+| [L319. A restore unrates an abandoned race for good](L319-a-restore-unrates-a-race.md) | open |  |
 | [L322. The pages of a large league are slow](L322-slow-pages.md) | open |  |
 | [L325. A database can't be named by two hosts, and no load is shed after an outage](L325-two-hosts-and-no-shedding.md) | open |  |
 | [L328. The league matches players across the world](L328-matched-across-the-world.md) | open |  |
@@ -319,7 +319,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R329. With the server dead, a seat that reloads is removed](R329-no-server-no-new-link.md) | open |  |
 | [R330. A player who comes back on a longer route stays out](R330-a-longer-route.md) | open |  |
 | [R331. Two lines with gaps at once freeze everyone](R331-two-gaps-at-once.md) | open |  |
-| [R403. Native seats with about ten addresses each never get a WebRTC link](R403-many-addresses-and-no-link.md) | fixed | Two machines that share only a seventh network no longer meet on it, unless the introducer is there |
+| [R403. Native seats with about ten addresses each never get a WebRTC link](R403-many-addresses-and-no-link.md) | fixed | Two machines that share only a fourth network no longer meet on it, unless the introducer is there |
 | [R404. One failed lookup leaves a native seat without STUN and TURN for good](R404-one-failed-lookup-loses-stun-and-turn.md) | fixed | A lookup every 2 s for a name that has no IPv4 address |
 | [R405. After a cut of 42 s, a duel of tabs has no result](R405-a-tabs-dial-has-no-time-limit.md) | fixed | A line on which that takes over 5 s every time can't be used |
 | [R406. A tab that has left stops voting once it is hidden](R406-a-hidden-leaver-does-not-vote.md) | fixed | None |

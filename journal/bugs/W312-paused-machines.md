@@ -21,6 +21,7 @@ Only a peer that never gives up, or a clock outside the race, would do.
 
 ## Tests
 `a_peers_clock_counts_a_pause_that_only_the_date_shows` in `crates/cli/tests/commands/system_calls.rs`, and `crates/net/src/clock/steps/tests.rs`. The pause is feigned: no virtual machine was paused.
+`a_quorum_whose_clocks_all_stopped_ranks_nobody_last_for_giving_up` in `crates/sync/tests/session/known_issues.rs` is expected to fail. A tester has checked the argument that it has no fix.
 
 ## Cost
 One more reading of a clock in each call. A peer whose date is set forward by over 44 s takes that for a long standstill. It then won't time out a seat that is away, or dies in the next 4 s, and the result is lost if the rest are no quorum without it ([R423](R423-a-set-date-costs-the-result.md)). Its trace is ahead by the step, and a feed that it holds back goes out that much sooner, once.
