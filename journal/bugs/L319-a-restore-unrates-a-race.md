@@ -15,6 +15,9 @@ Two fixes were built, and both undone, since each gave a wrong win.
 
 A silent seat that has no paper looks the same to the league as one that holds a lost result. Places that the log has fixed are rated in any case.
 
+The rule that a paper with no news moves nobody at first kept an older record's winner after a restore, which a tester found. It is now not applied to a race that has lost papers:
+`a_newer_record_that_returns_takes_back_the_win_of_an_older_one`.
+
 ## Tests
 `an_abandoned_race_is_rated_again_once_its_papers_are_back` and `a_restore_unrates_no_race_of_which_a_quorum_never_had_a_paper`, in `crates/league/tests/service`, are expected to fail.
 `a_restore_gives_a_duels_loser_no_win` and `nor_does_a_receipt_for_the_losers_record` guard against the two attempts.

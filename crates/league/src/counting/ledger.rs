@@ -437,7 +437,8 @@ impl Case {
         now: i64,
     ) -> Result<Vec<Placing>> {
         // Or a paper with no news would have a race of an earlier release rated by the rules of this one.
-        if self.is_to_judge && !self.old_papers.is_empty() {
+        // After a loss, the old papers no longer add up to what they were rated as.
+        if self.is_to_judge && !self.old_papers.is_empty() && self.race.lost != Race::LOST {
             self.is_to_judge = self.verdict(&self.papers)? != self.verdict(&self.old_papers)?;
         }
         let keys = &self.keys;

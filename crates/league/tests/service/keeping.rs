@@ -437,3 +437,17 @@ async fn nor_does_a_receipt_for_the_losers_record() {
     field.until_rated(&kept.race).await;
     assert_eq!(field.places(&kept.race).await, "--");
 }
+
+#[tokio::test]
+async fn a_newer_record_that_returns_takes_back_the_win_of_an_older_one() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let older = race.start().abandon(seat(3), Seats::NONE, Frame(120), &order("3210"));
+    field.record(&race, &older).await.unwrap();
+    field.until_rated(&race).await;
+    assert_eq!(field.places(&race).await, "4321");
+    field.sql("UPDATE races SET lost = 1").await;
+    let newer = race.start().abandon(seat(0), Seats::NONE, Frame(240), &order("0123"));
+    field.record(&race, &newer).await.unwrap();
+    assert_eq!(field.places(&race).await, "----");
+}
