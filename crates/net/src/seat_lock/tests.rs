@@ -134,7 +134,9 @@ fn one_that_goes_on_beside_a_frozen_holder_keeps_the_next_waiting_before_its_fir
     let launch = || {
         let ((answer, answers), (beats, its_beats)) = (channel(), sync_channel(1));
         let places = [place.path().into()];
-        thread::spawn(move || keep(&places, "seat", true, answer, its_beats));
+        thread::spawn(move || {
+            keep(&places, "seat", true, answer, its_beats, &AtomicBool::new(false))
+        });
         answers.iter().flatten().next().unwrap().map(|()| beats)
     };
     let began = now();
