@@ -60,13 +60,13 @@ impl<C: Carrier> Broadcast<C> {
 
     /// Once the node is done, call this at each refresh for as long as it says, so that spectators get the end.
     ///
-    /// That takes from 5 to 30 s, and no longer minds the uplink. So stop when another race begins.
+    /// That takes from 5 s to 30 s more than it holds back, and no longer minds the uplink. So stop when another race begins.
     pub fn linger(&mut self, now: Time) -> bool {
         if now >= self.next_turn {
             self.next_turn = now + BEAT / 2;
             self.take_turn(MOST_SENT, now);
         }
-        self.feeder.is_needed(now)
+        self.feeder.is_needed(self.feeder.tape.hold_back(), now)
     }
 
     /// How many spectators it is feeding.

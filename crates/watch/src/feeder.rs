@@ -18,7 +18,7 @@ use viewer::Viewer;
 
 /// The most answers that wait for strangers. They ask again.
 const MOST_REPLIES: usize = 16;
-/// How long a feed stays after the result: at least, for spectators between two feeds, and at most.
+/// How long a feed stays after the result: at least, for spectators between two feeds, and while strangers ask.
 const STAY: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
 
 #[derive(Debug)]
@@ -52,11 +52,14 @@ impl Feeder {
     }
 
     /// Whether a spectator may still want something of it. With no result it has nothing to stay for.
-    pub fn is_needed(&self, now: Time) -> bool {
-        let is_busy = now - self.asked < STAY[0] || !self.viewers.iter().all(Viewer::has_all);
-        self.has_places()
-            && self.tape.has_result()
-            && self.ended.is_none_or(|it| now - it < STAY[usize::from(is_busy)])
+    ///
+    /// `backlog` is how much of the race can have come out at once with the result, which those with a place have as long again to take.
+    pub fn is_needed(&self, backlog: Duration, now: Time) -> bool {
+        let stay = match self.viewers.iter().all(Viewer::has_all) {
+            true => STAY[usize::from(now - self.asked < STAY[0])],
+            false => STAY[1] + backlog,
+        };
+        self.has_places() && self.tape.has_result() && self.ended.is_none_or(|it| now - it < stay)
     }
 
     pub fn put_off_stay(&mut self, now: Time) {

@@ -211,9 +211,9 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
         self.follower.has_confirmed()
     }
 
-    /// Whether nothing is left to do. After the result it stays a little for those whom it feeds.
+    /// Whether nothing is left to do. After the result it stays until those whom it feeds have that too, for 150 s at most.
     pub fn is_done(&self, now: Time) -> bool {
-        self.ending.is_some() && !self.feeder.is_needed(now)
+        self.ending.is_some() && !self.feeder.is_needed(LONGEST_HOLD, now)
     }
 
     /// The next thing that has happened.
@@ -271,7 +271,7 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
                 if is_first {
                     self.tell(News::Fed(feed));
                 }
-                while let Some(item) = self.inbox.as_mut().and_then(Inbox::poll_item) {
+                while let Some(item) = self.inbox.as_mut().and_then(|it| it.poll_item(now)) {
                     self.take_item(item, now);
                 }
             }

@@ -16,7 +16,7 @@ use crate::Address;
 pub const LONGEST_DATAGRAM: usize = 548;
 /// The most that an [`Answer::Data`] adds to its bytes.
 pub const DATA_HEADER: usize = 22;
-/// A result with a very long log is the longest that is honest.
+/// No honest item comes near this length.
 pub const LONGEST_ITEM: usize = 1 << 20;
 /// The most of the stream that may be on its way.
 pub const WINDOW: u64 = 32 * 1024;
@@ -78,7 +78,7 @@ pub enum Item {
     Piece(Vec<u8>),
     Claim(#[serde(with = "packed")] Claim),
     Certificate(CheckpointCertificate),
-    /// The result file.
+    /// The result file, without the log that the stream has brought already.
     Result(String),
 }
 

@@ -14,6 +14,8 @@ use crate::wire::{LONGEST_LIST, Visit, prefix};
 
 /// The most feeds that are asked below one root. A liar could refer a spectator on for ever.
 const MOST_BELOW: usize = 16;
+/// The longest that others are asked before a feed of the link is again. A liar could answer slowly too.
+const LONGEST_DETOUR: Duration = Duration::from_secs(10);
 /// The most liars that are remembered.
 const MOST_SHUNNED: usize = 256;
 /// The least time between the beginnings of two rounds of the roots.
@@ -23,6 +25,8 @@ const ROUND: Duration = Duration::from_millis(500);
 pub struct Finder {
     /// The link's feeds. The one that was asked last is at the back.
     roots: VecDeque<Address>,
+    /// When that was.
+    rooted: Time,
     /// Spectators that it has been told of lately, for when all the roots have gone.
     known: VecDeque<Address>,
     /// Those of both that are still to be asked in this round, and when the next may begin.
@@ -43,8 +47,20 @@ impl Finder {
         let secret = blake3::derive_key("skidline/1 visits", &secret);
         shuffle(&mut roots, &secret, 0);
         let (known, round, next_round, leads, asked, left, shunned, visits) = Default::default();
-        let roots = roots.into();
-        Finder { roots, known, round, next_round, leads, asked, left, shunned, secret, visits }
+        let (roots, rooted) = (roots.into(), Time(0));
+        Finder {
+            roots,
+            rooted,
+            known,
+            round,
+            next_round,
+            leads,
+            asked,
+            left,
+            shunned,
+            secret,
+            visits,
+        }
     }
 
     pub fn poll(
@@ -53,6 +69,11 @@ impl Finder {
         now: Time,
     ) -> Option<(Address, Visit)> {
         loop {
+            if now - self.rooted > LONGEST_DETOUR {
+                self.leads.clear();
+                let root = self.roots.front().filter(|&it| self.round.front() != Some(it));
+                root.into_iter().for_each(|&root| self.round.push_front(root));
+            }
             let feed = match self.leads.pop().filter(|_| self.asked.len() <= MOST_BELOW) {
                 Some(lead) => lead,
                 None => self.next_root(now)?,
@@ -106,6 +127,7 @@ impl Finder {
         let root = self.round.pop_front()?;
         if self.roots.front() == Some(&root) {
             self.roots.rotate_left(1);
+            self.rooted = now;
         }
         Some(root)
     }

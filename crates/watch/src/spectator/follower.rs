@@ -326,7 +326,8 @@ impl<G: Game> Follower<G> {
 
     fn take_result(&mut self, json: &str, tape: &mut Tape) -> Result<(), Lie> {
         let Rulings { log, context } = self.rulings.as_ref().ok_or(Lie::Malformed)?;
-        let result = RaceResult::from_json(json).or(Err(Lie::Result))?;
+        let bare = RaceResult::from_json(json).or(Err(Lie::Result))?;
+        let result = RaceResult { log: log.entries().to_vec(), ..bare };
         if statement_text(log, context.roster()).as_ref() != Some(&result.statement) {
             return Err(Lie::Result);
         }

@@ -12,8 +12,10 @@ use crate::wire::{Ask, Datagram, Item, LONGEST_LIST, PULSE, Pass, SILENCE, Visit
 const ANSWER: Duration = Duration::from_millis(1500);
 /// How far a feed may fall behind before another is tried.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// What each new frame earns it: a tenth more than a frame lasts, since races stall a little.
-const CREDIT: Duration = Duration::from_micros(1_100_000 / FRAMES_PER_SECOND as u64);
+/// What each new frame earns it: as long as a frame lasts.
+const CREDIT: Duration = Duration::from_micros(1_000_000_u64.div_ceil(FRAMES_PER_SECOND as u64));
+/// What each of the rulings that a stream begins with earns it. That asks about 5 kB a second.
+const RULING_CREDIT: Duration = Duration::from_millis(100);
 /// The time between two asks while something is lost.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// The most datagrams that are kept from beyond a gap.
@@ -34,13 +36,15 @@ pub struct Inbox {
     /// When data last came.
     heard: Option<Time>,
     deadline: Time,
+    /// How many rulings have come, for as long as only the race's heading has.
+    opening: Option<u32>,
 }
 
 impl Inbox {
     pub fn new(feed: Address, visit: Visit, ask: Ask, now: Time) -> Inbox {
         let (asked, stream, early, sent, heard) = Default::default();
         let deadline = now + ANSWER;
-        Inbox { feed, visit, ask, asked, stream, early, sent, heard, deadline }
+        Inbox { feed, visit, ask, asked, stream, early, sent, heard, deadline, opening: Some(0) }
     }
 
     pub fn is(&self, feed: Address, visit: Visit) -> bool {
@@ -87,13 +91,21 @@ impl Inbox {
 
     /// The feed has brought so many new frames. One that drips them is left like one that has none.
     pub fn handle_progress(&mut self, frames: u32, now: Time) {
-        self.deadline = (self.deadline + CREDIT * frames).min(now + PATIENCE);
+        self.earn(CREDIT * frames, now);
     }
 
     /// The next item. The inner `None` stands for bytes that are no item.
-    pub fn poll_item(&mut self) -> Option<Option<Item>> {
+    pub fn poll_item(&mut self, now: Time) -> Option<Option<Item>> {
         let (item, length) = Item::first_in(&self.stream)?;
         self.stream.drain(..length);
+        match &item {
+            Some(Item::Roster(_) | Item::Conditions(_)) => {}
+            Some(Item::Ruling(entry)) if self.opening == Some(entry.body.height) => {
+                self.opening = Some(entry.body.height + 1);
+                self.earn(RULING_CREDIT, now);
+            }
+            _ => self.opening = None,
+        }
         Some(item)
     }
 
@@ -114,5 +126,9 @@ impl Inbox {
 
     pub fn bye(&self) -> Datagram {
         Datagram::Bye(self.visit)
+    }
+
+    fn earn(&mut self, credit: Duration, now: Time) {
+        self.deadline = (self.deadline + credit).min(now + PATIENCE);
     }
 }

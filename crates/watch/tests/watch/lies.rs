@@ -368,7 +368,6 @@ fn a_rosters_terms_of_entry_are_not_believed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue D502")]
 fn a_feed_that_is_a_little_slow_is_left_once_it_is_far_behind() {
     let (plan, mut held) = (plan(2, 150, ""), std::collections::VecDeque::new());
     let mut stadium = Stadium::new(&plan);
@@ -385,5 +384,5 @@ fn a_feed_that_is_a_little_slow_is_left_once_it_is_far_behind() {
         }
     });
     assert_eq!(news[0], News::Fed(address(LIAR)));
-    assert!(news.contains(&News::Left(address(LIAR))), "known issue D502");
+    assert!(news.contains(&News::Left(address(LIAR))));
 }

@@ -1,10 +1,10 @@
 //! Spectators of simulated races. All of it runs on a virtual clock.
 
 mod air;
-mod known_issues;
 mod lies;
 mod races;
 mod reruns;
+mod results;
 mod stadium;
 mod uplink;
 mod waits;

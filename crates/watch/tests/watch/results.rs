@@ -1,4 +1,4 @@
-//! Each test demands what a spectator would want, and is expected to fail.
+//! The result reaches every spectator that has an honest feed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,15 +21,13 @@ fn all_get_the_result(plan: &Plan, relay: &Options) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue D243")]
 fn a_feed_that_holds_back_stays_until_it_has_sent_the_end() {
     let relay = Options { places: 16, hold_back: Duration::from_secs(90), ..Options::default() };
     assert!(all_get_the_result(&plan(4, 20, ""), &relay));
-    assert!(all_get_the_result(&plan(4, 100, ""), &relay), "known issue D243");
+    assert!(all_get_the_result(&plan(4, 100, ""), &relay));
 }
 
 #[test]
-#[should_panic(expected = "known issue D505")]
 fn a_long_result_reaches_a_spectators_spectators() {
     let stall = |turn| {
         let (at, seat) = (2 * turn, 5 + turn % 3);
@@ -38,12 +36,11 @@ fn a_long_result_reaches_a_spectators_spectators() {
     let (stalls, relay) =
         (String::from_iter((1..60).map(stall)), Options { places: 6, ..Options::default() });
     assert!(all_get_the_result(&plan(8, 10, &stall(1)), &relay));
-    assert!(all_get_the_result(&plan(8, 120, &stalls), &relay), "known issue D505");
+    assert!(all_get_the_result(&plan(8, 120, &stalls), &relay));
 }
 
 /// It takes over a second for each of its two answers, and refers on to another of its ports.
 #[test]
-#[should_panic(expected = "known issue D501")]
 fn a_stranger_keeps_no_spectator_from_the_links_other_feed() {
     let plan = plan(2, 45, "");
     let mut stadium = Stadium::new(&plan);
@@ -72,5 +69,5 @@ fn a_stranger_keeps_no_spectator_from_the_links_other_feed() {
             port.send(to, &answer.to_bytes());
         }
     });
-    assert!(stadium.fans[0].spectator.result().is_some(), "known issue D501");
+    assert!(stadium.fans[0].spectator.result().is_some());
 }
