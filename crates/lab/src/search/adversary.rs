@@ -10,7 +10,7 @@ mod scenes;
 
 use std::collections::BTreeMap;
 
-use skidline_sync::USUAL_SEATS;
+use skidline_sync::{MAX_SEATS, USUAL_SEATS};
 
 use super::draw::Draw;
 use crate::plan::Plan;
@@ -53,6 +53,7 @@ pub struct Search {
     seed: Seed,
     bases: Vec<Scenario>,
     liars: usize,
+    is_wide: bool,
     races: usize,
     elites: BTreeMap<(Niche, Cost), Trial>,
 }
@@ -60,7 +61,27 @@ pub struct Search {
 impl Search {
     /// A search in which `liars` of the steady seats of each base follow one genome.
     pub fn new(seed: Seed, bases: Vec<Scenario>, liars: usize) -> Search {
-        Search { seed, bases, liars, races: 0, elites: BTreeMap::new() }
+        Search { seed, bases, liars, is_wide: false, races: 0, elites: BTreeMap::new() }
+    }
+
+    /// The same, but half of its rules are lies of one word, and its mishaps may outlast the window.
+    pub fn wide(seed: Seed, bases: Vec<Scenario>, liars: usize) -> Search {
+        Search { is_wide: true, ..Search::new(seed, bases, liars) }
+    }
+
+    /// The usual bases in every size up to twelve, unless `seats` gives it, with a stick and without.
+    pub fn wide_bases(liars: usize, seats: Option<usize>) -> Vec<Scenario> {
+        let sizes = (2..=MAX_SEATS).filter(|&size| seats.is_none_or(|it| it == size));
+        let with_a_stick_too = |base: Scenario| {
+            let plain = Scenario { weight: 1.0, ..base };
+            let mut other = Scenario { name: format!("{}-stick", plain.name), ..plain.clone() };
+            (other.game.stick_bits, other.network.uplink_kbit) = (16, 2000.0);
+            [plain, other]
+        };
+        sizes
+            .flat_map(|it| Search::usual_bases(liars, Some(it)))
+            .flat_map(with_a_stick_too)
+            .collect()
     }
 
     /// Short races on one continent and on four, of every size at which the liars are a minority.
@@ -109,7 +130,7 @@ impl Search {
         let seed = self.seed.of_race(race);
         let draw = &mut Draw::new(seed);
         if self.elites.is_empty() || draw.chance(NEWCOMERS) {
-            return (Genome::random(draw, &self.bases, self.liars, seed), None);
+            return (Genome::random(draw, &self.bases, self.liars, self.is_wide, seed), None);
         }
         let [mother, father] = [(); 2].map(|()| self.parent(draw));
         let mut child = mother.genome.clone();

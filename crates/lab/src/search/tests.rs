@@ -48,3 +48,21 @@ fn liars_stay_within_what_can_be_survived() {
         assert!(liars < 2 || scenario.steady().len() > liars);
     }
 }
+
+#[test]
+fn the_wide_search_draws_what_the_usual_one_does_not() {
+    let all = Vec::from_iter((0..600).map(|index| wide_plan(None, Seed(1), index).scenario));
+    all.iter().for_each(|it| assert_eq!(Scenario::parse(&it.to_toml()).as_ref(), Ok(it)));
+    for players in 2..=12 {
+        assert!(all.iter().any(|it| it.players == players && it.game.stick_bits > 0));
+    }
+    let has = |it: &Scenario, kind| it.faults.iter().any(|fault| fault.kind == kind);
+    for met in [FaultKind::Cut, FaultKind::Hitch, FaultKind::Kill] {
+        assert!(all.iter().any(|it| it.name == "leaves" && has(it, met)));
+    }
+    let faults = || all.iter().flat_map(|it| &it.faults);
+    assert!(faults().any(|it| it.kind == FaultKind::Hitch && it.for_s > Some(12.0)));
+    assert!(
+        faults().flat_map(|it| &it.rules).flat_map(|it| &it.edits).any(|it| it.field == "fair")
+    );
+}

@@ -49,6 +49,7 @@ impl Finds {
 pub fn search<G: Playable>(args: &SearchArgs) -> Result<ExitCode> {
     let (races, liars) = (args.races.get(), usize::from(args.liars));
     let bases = match &args.bases[..] {
+        [] if args.wide => Search::wide_bases(liars, args.seats.map(usize::from)),
         [] => Search::usual_bases(liars, args.seats.map(usize::from)),
         files => Scenario::load_all(files)?,
     };
@@ -56,7 +57,8 @@ pub fn search<G: Playable>(args: &SearchArgs) -> Result<ExitCode> {
     for base in &bases {
         ensure!(base.steady().len() > liars, "{}: too few steady seats for the liars", base.name);
     }
-    let mut search = Search::new(Seed(args.seed), bases, liars);
+    let begin = if args.wide { Search::wide } else { Search::new };
+    let mut search = begin(Seed(args.seed), bases, liars);
     let (mut finds, mut left) = (Finds::default(), races);
     while left > 0 {
         let trials = search.next_generation(left, |all| all.par_iter().map(damage::<G>).collect());

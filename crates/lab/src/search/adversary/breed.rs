@@ -25,18 +25,26 @@ pub(super) struct Genome {
     twins: usize,
     /// Whether it begins in the lobby.
     at_start: bool,
+    is_wide: bool,
     seed: Seed,
 }
 
 impl Genome {
-    pub fn random(draw: &mut Draw, bases: &[Scenario], liars: usize, seed: Seed) -> Genome {
+    pub fn random(
+        draw: &mut Draw,
+        bases: &[Scenario],
+        liars: usize,
+        is_wide: bool,
+        seed: Seed,
+    ) -> Genome {
         let base = by_weight(draw, bases);
         let (steady, players) = (bases[base].steady(), bases[base].players);
         let (gang, at_start) = (draw.seats(steady, liars), draw.chance(0.15));
         let faulty = players - steady.len() + liars;
         let spare = draw.seats(steady - gang, ((players - 1) / 2).saturating_sub(faulty));
         let (twins, rules, scenes) = (draw.one_of(&[1, 2, 2, 2, 2, 3]), Vec::new(), Vec::new());
-        let mut genome = Genome { base, rules, scenes, gang, spare, twins, at_start, seed };
+        let mut genome =
+            Genome { base, rules, scenes, gang, spare, twins, at_start, is_wide, seed };
         let table = genome.table(draw, bases);
         if twins > 1 {
             (0..draw.one_of(&[1, 2, 2, 3, 4])).for_each(|_| genome.add_scene(draw, table));
@@ -137,8 +145,8 @@ impl Genome {
         let base = &bases[self.base];
         let race_ms = (base.seconds * 1e3) as u32;
         let from_ms = draw.count(0, race_ms as usize / 2) as u32;
-        let Genome { gang, spare, twins, .. } = *self;
-        Table { gang, rivals: base.everyone() - gang, spare, twins, race_ms, from_ms }
+        let Genome { gang, spare, twins, is_wide, .. } = *self;
+        Table { gang, rivals: base.everyone() - gang, spare, twins, race_ms, from_ms, is_wide }
     }
 }
 

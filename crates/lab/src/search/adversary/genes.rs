@@ -4,6 +4,7 @@ use skidline_sync::Seats;
 
 use crate::scenario::{Action, Change, Edit, PartKind, Rule};
 use crate::search::draw::Draw;
+use crate::search::one_word;
 
 /// An action that is listed twice is twice as likely.
 const ACTIONS: &[Action] = {
@@ -25,6 +26,8 @@ pub(super) struct Table {
     pub race_ms: u32,
     /// A moment that many rules share, since tricks work together.
     pub from_ms: u32,
+    /// See [`super::Search::wide`].
+    pub is_wide: bool,
 }
 
 /// Each power of two in the range is as likely as the next.
@@ -60,6 +63,10 @@ fn edit(draw: &mut Draw, kind: PartKind) -> Option<Edit> {
 
 impl Table {
     pub fn rule(self, draw: &mut Draw) -> Rule {
+        if self.is_wide && draw.chance(0.5) {
+            let victims = if self.spare.is_empty() { self.audience(draw) } else { self.spare };
+            return Rule { from_ms: self.from_ms, ..one_word::rule(draw, self.rivals, victims) };
+        }
         let action = draw.one_of(ACTIONS);
         let part = match action {
             Action::Invent => draw.one_of(PartKind::INVENTED),

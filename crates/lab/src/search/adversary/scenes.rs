@@ -241,6 +241,10 @@ impl Table {
         let count = draw.one_of(&[1, 1, 2, 2, 3]);
         let seats = draw.seats(self.gang | self.spare, count);
         let kind = draw.one_of(&[Pause, Pause, Pause, Kill, Kill, Kill, Cut, Cut, Hitch, Quit]);
+        if self.is_wide && draw.chance(0.5) {
+            let kind = draw.one_of(&[Hitch, Hitch, Quit, Quit, Cut, FaultKind::Glitch]);
+            return Fault { for_s: Some(draw.between(4.0, 18.0)), ..Fault::new(kind, seats) };
+        }
         Fault {
             for_s: draw.chance(0.8).then(|| seconds(scale(draw, 100, 4000))),
             disk: if kind == Kill { draw.one_of(&[Disk::Keep, Disk::Empty]) } else { Disk::Keep },
