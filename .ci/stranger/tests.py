@@ -20,6 +20,7 @@ from visitor import ANSWER, FILLING, GATHERING, OFFER, START, Guest, Host, Spect
 from world import FOLLOW, LINK, OUT, SKIDLINE, TICKET, Program, host, network, player, processes, serve, until
 
 LONG_UFRAG = "x" * 200
+SPARE = "http://127.0.0.1:3342"
 TESTS = {}
 
 
@@ -40,6 +41,18 @@ def known_issue(function):
         raise AssertionError("it passes, so take it out of the known issues")
 
     TESTS[function.__name__] = must_fail
+
+
+async def relay(port=3340):
+    config = OUT / f"relay-{port}.toml"
+    config.write_text(f'http_bind_addr = "127.0.0.1:{port}"\nenable_metrics = false\n')
+    program = Program(f"relay-{port}", os.environ["RELAY"], "--config-path", config)
+    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", port)) == 0)
+    return program
+
+
+def kill_relay():
+    os.kill(*processes(str(OUT / "relay-3340.toml")), signal.SIGKILL)
 
 
 @test
@@ -83,9 +96,7 @@ async def a_spectators_answer_costs_no_feed():
 
 @test
 async def a_player_who_hid_is_still_hidden_when_it_rejoins():
-    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
-    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
-    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    await relay()
     hosting = player("host", "host", "--relay=http://127.0.0.1:3340", "--relay-only", "--players=2")
     ticket = await hosting.says(TICKET)
     guest = player("guest", "join", ticket, "--relay-only", "--trust-relay=http://127.0.0.1:3340")
@@ -108,9 +119,7 @@ async def a_player_who_hid_is_still_hidden_when_it_rejoins():
 
 @test
 async def a_player_whose_disk_tells_nothing_is_not_unhidden():
-    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
-    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
-    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    await relay()
     hosting = player("host", "host", "--relay=http://127.0.0.1:3340", "--relay-only")
     ticket = await hosting.says(TICKET)
     guest = player("guest", "join", ticket, "--relay-only", "--trust-relay=http://127.0.0.1:3340")
@@ -127,9 +136,7 @@ async def a_player_whose_disk_tells_nothing_is_not_unhidden():
 
 @test
 async def the_bots_of_a_player_who_hides_by_a_guess_leave_no_note():
-    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
-    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
-    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    await relay()
     ticket = await player("host", "host", "--relay=http://127.0.0.1:3340", "--no-link", "--players=2").says(TICKET)
     (OUT / "guest" / next(OUT.glob("host/*")).name / "relay-only").mkdir(parents=True)
     guest = player("guest", "join", ticket)
@@ -140,9 +147,7 @@ async def the_bots_of_a_player_who_hides_by_a_guess_leave_no_note():
 
 @test
 async def one_who_hides_is_not_let_in_beside_a_guest_by_the_link():
-    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
-    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
-    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    await relay()
     hosting = player("host", "host", "--relay=http://127.0.0.1:3340", "--listen=127.0.0.1:0", "--page", OUT / "page")
     ticket, link = await hosting.says(TICKET), await hosting.says(LINK)
     await player("linked", "join", link).says("In the lobby")
@@ -152,9 +157,7 @@ async def one_who_hides_is_not_let_in_beside_a_guest_by_the_link():
 
 @test
 async def the_bots_of_a_player_who_does_not_hide_heed_no_later_note():
-    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
-    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
-    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    await relay()
     hosting = player("host", "host", "--relay=http://127.0.0.1:3340", "--no-link")
     await hosting.says("In the lobby")
     (next(OUT.glob("host/*")) / "relay-only").write_text("http://127.0.0.1:3340/")
@@ -166,9 +169,7 @@ async def the_bots_of_a_player_who_does_not_hide_heed_no_later_note():
 
 async def hide_and_crash():
     """Gives two more tickets with the guest's secret: one with no relay, and one with another."""
-    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
-    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
-    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    await relay()
     ticket = await player("host", "host", "--relay=http://127.0.0.1:3340", "--relay-only").says(TICKET)
     guest = player("guest", "join", ticket, "--relay-only", "--trust-relay=http://127.0.0.1:3340")
     await guest.says("In the lobby")
@@ -265,16 +266,14 @@ def nft(rules):
     subprocess.run(["nft", "-f", "-"], input=rules.encode(), check=True)
 
 
-async def race_behind_a_relay(*wrapper):
+async def race_behind_a_relay(*wrapper, host_flags=(), guest_flags=()):
     """Gives the host, once a guest races through the relay alone. That guest is run by `wrapper`."""
-    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
-    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
-    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
-    hosting = player("host", "host", "--relay=http://127.0.0.1:3340", "--no-link", "--players=3", "--seconds=200")
+    await relay()
+    hosting = player("host", "host", "--relay=http://127.0.0.1:3340", "--no-link", "--players=3", "--seconds=200", *host_flags)
     ticket = await hosting.says(TICKET)
     player("other", "join", ticket)
     flags = ["--relay-only", "--trust-relay=http://127.0.0.1:3340", "--headless", "--name=guest", "--data", OUT / "guest"]
-    guest = Program("guest", *wrapper, SKIDLINE, "join", ticket, *flags)
+    guest = Program("guest", *wrapper, SKIDLINE, "join", ticket, *flags, *guest_flags)
     await guest.says("Racing")
     await guest.says("0 links direct, 7 relayed")
     return hosting, guest
@@ -351,19 +350,38 @@ async def a_relay_that_is_down_behind_a_front_that_holds_the_call_is_dialled_at_
     assert await keeps_dialling(None)
 
 
-@known_issue
+@test
+async def a_seat_outlasts_an_outage_behind_a_front_that_answers():
+    hosting, _ = await race_behind_a_relay()
+    since = len(hosting.text())
+
+    async def front(reader, writer):
+        await reader.read(4096)
+        writer.write(b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n")
+        writer.close()
+
+    await asyncio.start_server(front, "127.0.0.1", 3341)
+    nft("table ip front { chain out { type nat hook output priority -100; tcp dport 3340 redirect to :3341; }; }")
+    outage = asyncio.create_task(asyncio.sleep(8.5))
+    kill_relay()
+    await until("it is dead", lambda: not subprocess.check_output(["ss", "-Htln", "sport = :3340"]))
+    await relay()
+    await outage
+    nft("delete table ip front")
+    assert await is_back_in_time(hosting, since)
+
+
+@test
 async def a_player_whose_router_forgets_its_relay_comes_back_on_any_system():
     hosting, guest = await race_behind_a_relay("env", f"LD_PRELOAD={preloading('not-linux')}")
     sockets = lambda: subprocess.check_output(["ss", "-Htnp", "dport = :3340"], text=True)
-    in_use = lambda: set(re.findall(rf":(\d+) .*pid={guest.pid},", sockets()))
-    forgotten = in_use()
-    ports = ",".join(forgotten)
+    ports = ",".join(set(re.findall(rf":(\d+) .*pid={guest.pid},", sockets())))
     since = len(hosting.text())
     nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; tcp sport {{ {ports} }} drop; tcp dport {{ {ports} }} drop; }}; }}")
     # iroh's own ping gives the connection up after 15 s, which saves the seat only if its strike is slow.
     await asyncio.sleep(9)
-    assert not forgotten & in_use(), "known issue D54: it keeps the forgotten connection"
-    assert await is_back_in_time(hosting, since), "known issue D54"
+    assert "guest came back" in hosting.text()[since:], "it waits for the forgotten connection"
+    assert await is_back_in_time(hosting, since)
 
 
 @test
@@ -838,11 +856,37 @@ async def a_guest_by_the_link_who_restarts_gets_back_in_with_the_server_dead():
     assert await is_back_in_time(hosting, since), "known issue R329"
 
 
-@known_issue
+@test
 async def a_player_who_hides_outlasts_the_death_of_its_relay():
+    await relay(3342)
+    hosting, guest = await race_behind_a_relay(host_flags=["--spare-relay", SPARE], guest_flags=["--trust-relay", SPARE])
+    since = len(hosting.text())
+    kill_relay()
+    assert await is_back_in_time(hosting, since)
+    # It remembers that it trusted the spare.
+    since = len(hosting.text())
+    guest.crash()
+    again = player("again", "join", await hosting.says(TICKET), data="guest")
+    assert await is_back_in_time(hosting, since)
+    assert f"pid={again.pid}," not in subprocess.check_output(["ss", "-Huanp"], text=True), "it has a UDP socket"
+
+
+@known_issue
+async def a_player_who_hides_outlasts_the_death_of_its_only_relay():
     hosting, _ = await race_behind_a_relay()
-    os.kill(*processes("--config-path"), signal.SIGKILL)
+    kill_relay()
     assert await is_back_in_time(hosting, len(hosting.text())), "known issue R302"
+
+
+@test
+async def a_spare_relay_that_is_not_trusted_learns_no_address():
+    nft("table ip spy { chain out { type filter hook output priority 0; meta skgid 54 tcp dport 3342 counter; tcp dport 3342 counter; }; }")
+    hosting, guest = await race_behind_a_relay("setpriv", "--regid=54", "--clear-groups", host_flags=["--spare-relay", SPARE])
+    await guest.says("you have no spare relay")
+    kill_relay()
+    await hosting.says("guest stayed away too long")
+    by_hiders, by_all = re.findall(r"packets (\d+)", subprocess.check_output(["nft", "list", "table", "ip", "spy"], text=True))
+    assert int(by_hiders) == 0 < int(by_all)
 
 
 @test

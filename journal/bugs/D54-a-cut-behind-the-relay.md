@@ -1,6 +1,6 @@
 # D54. A player who raced through the relay was removed after a cut of 7 s
 
-**State:** fixed in part. **Found by:** a tester.
+**State:** fixed, but for a long cut far from the relay. **Found by:** a tester.
 
 ## How it showed
 With `--relay-only`, or with no direct path, cuts of 7 to 9.5 s removed the player in 8 races of 8. So did a relay that was down for 7 to 9 s.
@@ -17,16 +17,15 @@ A tester then broke that fix in three ways, which are mended:
 - Any local user could fill it with silent connections, until the player had no files left. It now keeps 64 that have shown no password, and closes the oldest.
 - After a cut of 0.3 to 2 s in which the router forgot the connection, the second got through at once, so the dead first was kept. On Linux, the system now ends a connection whose bytes go unacknowledged for 4 s.
 
-## Still open
-`a_player_far_from_its_relay_outlasts_an_outage` and `a_player_whose_router_forgets_its_relay_comes_back_on_any_system` in `.ci/strangers` are expected to fail.
+On other systems, a [detour](../detours.md) goes round the forgotten connection.
 
-The first of those once passed under load, since a slow strike opened the window late. It now also demands that the seat is heard within 0.7 s of the outage, which a near relay meets.
-The first passes with a cut of 5 s. The second takes Linux's timeout away, and passes with it.
-- With a relay 100 to 150 ms away each way, a cut of 9 to 9.5 s removed the player in 6 races of 6. The probe, the dial, TLS, the relay's login and QUIC go in turn, and what is left of the window is too short. No fix was tried: to reuse the probe would save one round trip of about six.
-- On other systems than Linux, a forgotten connection is still kept, by the code. To hang up on silence alone would also cut a sound connection, again and again, while the others are away.
+## Still open
+With a relay 150 ms away each way, a cut of 9.5 s can remove the player. A detour needs no QUIC handshake, but TCP, the relay's login and the first datagram still take longer than what is left of the window.
+`a_player_far_from_its_relay_outlasts_an_outage` in `.ci/strangers` is expected to fail. It once passed under load, since a slow strike opened the window late. So it also demands that the seat is heard within 0.7 s.
 
 ## Tests
 `outage` and `forgotten` in `.ci/nat`, and `a_lookup_that_is_never_answered_delays_no_dial` and `strangers_push_out_only_each_other` in `tunnel.rs`.
+`a_player_whose_router_forgets_its_relay_comes_back_on_any_system` in `.ci/strangers` takes Linux's timeout away. It used to demand that the old connection is closed within 9 s, and now that the seat races again by then.
 The tester's cases were run again: with no AAAA the host opens in 0.6 s, a flooded player holds 80 files and comes back, and a forgotten one is back within 7 s.
 By hand, ten cuts of 3.6 to 9.7 s each had the player back in the race within 2.8 s. Only a relay of our own was tried, and no public one.
 

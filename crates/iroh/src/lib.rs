@@ -7,6 +7,7 @@
 
 #![deny(missing_docs)]
 
+mod detour;
 mod links;
 mod mesh;
 mod node;

@@ -10,12 +10,18 @@ use iroh::endpoint::Connection;
 use skidline_net::{Arrival, now};
 use skidline_sync::{PerSeat, Seat, Seats, Time};
 
+use crate::detour::{PLEA, Way};
+
 /// Two seats may dial each other at the same moment, and both connections then stay open.
 const MOST_CONNECTIONS: usize = 2;
 /// For each seat apart, so that one seat's flood loses only its own datagrams.
 const MOST_WAITING: usize = 256;
 /// How many of one seat's datagrams a batch takes.
 const TURN: usize = 4;
+/// A link that brings nothing for this long needs a detour, and a detour that is not asked for in this long is given up.
+const SILENCE: Duration = Duration::from_secs(1);
+/// The source of a datagram that came by no connection.
+const DETOUR: usize = 0;
 
 /// How datagrams get to a seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,8 +33,8 @@ pub enum Path {
 }
 
 /// What a [`Mesh`](crate::Mesh) shares with its tasks.
-#[derive(Default)]
 pub struct Links {
+    began: Time,
     links: Mutex<PerSeat<Link>>,
     arrived: Condvar,
     interrupted: AtomicBool,
@@ -39,12 +45,26 @@ struct Link {
     /// The one to send on is last.
     connections: Vec<Connection>,
     has_connected: bool,
+    /// When a connection last brought anything.
+    heard: Option<Time>,
+    /// Where the seat asks to be sent to instead, and when it last did.
+    detour: Option<(Way, Time)>,
     waiting: VecDeque<(Time, usize, Bytes)>,
+}
+
+impl Default for Links {
+    fn default() -> Links {
+        let (links, arrived, interrupted) = Default::default();
+        Links { began: now(), links, arrived, interrupted }
+    }
 }
 
 impl Links {
     /// The path to `seat`, if it is connected.
     pub fn path(&self, seat: Seat) -> Option<Path> {
+        if self.detour(seat).is_some() {
+            return Some(Path::Relayed);
+        }
         let connection = self.connection(seat)?;
         let direct = connection.paths().iter().find(|path| path.is_selected())?.is_ip();
         Some(if direct { Path::Direct } else { Path::Relayed })
@@ -61,7 +81,38 @@ impl Links {
         self.lock()[seat].connections.last().cloned()
     }
 
-    /// Whether there has ever been a connection to `seat`.
+    pub(crate) fn is_silent(&self, seat: Seat) -> bool {
+        let heard = self.lock()[seat].heard.unwrap_or(self.began);
+        now() - heard > SILENCE
+    }
+
+    pub(crate) fn detour(&self, seat: Seat) -> Option<Way> {
+        let (way, asked) = self.lock()[seat].detour.clone()?;
+        (now() - asked < SILENCE && !way.is_closed()).then_some(way)
+    }
+
+    /// Of several relays, the first to bring a plea is kept for as long as it brings more.
+    pub(crate) fn take_plea(&self, seat: Seat, way: &Way) {
+        if self.detour(seat).is_none_or(|it| it.same_channel(way)) {
+            let link = &mut self.lock()[seat];
+            (link.detour, link.has_connected) = (Some((way.clone(), now())), true);
+        }
+    }
+
+    pub(crate) fn take_detoured(&self, seat: Seat, datagram: Bytes) {
+        self.push(seat, DETOUR, datagram);
+    }
+
+    fn push(&self, seat: Seat, source: usize, datagram: Bytes) {
+        let waiting = &mut self.lock()[seat].waiting;
+        if waiting.len() == MOST_WAITING {
+            waiting.pop_front();
+        }
+        waiting.push_back((now(), source, datagram));
+        self.arrived.notify_one();
+    }
+
+    /// Whether there has ever been a way to `seat`.
     pub(crate) fn has_reached(&self, seat: Seat) -> bool {
         self.lock()[seat].has_connected
     }
@@ -78,12 +129,10 @@ impl Links {
             }
         }
         while let Ok(datagram) = connection.read_datagram().await {
-            let waiting = &mut self.lock()[seat].waiting;
-            if waiting.len() == MOST_WAITING {
-                waiting.pop_front();
+            self.lock()[seat].heard = Some(now());
+            if datagram != PLEA {
+                self.push(seat, id, datagram);
             }
-            waiting.push_back((now(), id, datagram));
-            self.arrived.notify_one();
         }
         self.lock()[seat].connections.retain(|open| open.stable_id() != id);
     }

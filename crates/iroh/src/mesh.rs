@@ -1,5 +1,6 @@
 //! The transport: a connection to each other seat, dialled again whenever it is lost.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::detour::{self, Detour};
 use crate::node::RACE_ALPN;
 use crate::tunnel::Mending;
 use crate::{Links, Node, punch};
@@ -48,8 +50,14 @@ impl Mesh {
             tasks.spawn_on(punches, node.runtime());
         }
         let own = addresses.iter().find(|it| it.id == node.endpoint.id());
+        let mut meetings = BTreeMap::<_, Vec<_>>::new();
         for address in addresses {
             if let Some(seat) = seat_of(roster, address.id).filter(|&seat| seat != me) {
+                let own_relays = own.map(detour::relays_of).unwrap_or_default();
+                for url in &detour::relays_of(address) | &own_relays {
+                    let key = detour::key_of(address);
+                    meetings.entry(url).or_default().extend(key.map(|key| (seat, key)));
+                }
                 let address = node.safe_to_dial(with_loopback(address, own));
                 let has_relay = address.relay_urls().next().is_some();
                 tasks.spawn_on(tell_of_no_path(links.clone(), seat, has_relay), node.runtime());
@@ -62,6 +70,12 @@ impl Mesh {
                     me < seat,
                 );
                 tasks.spawn_on(dial, node.runtime());
+            }
+        }
+        for (url, seats) in meetings {
+            if let Some(relay) = node.detour_through(url) {
+                let detour = Detour { relay, seats, links: links.clone() };
+                tasks.spawn_on(detour.serve(), node.runtime());
             }
         }
         Ok(Mesh { me, links, _tasks: tasks })
@@ -145,7 +159,9 @@ impl Transport for Mesh {
     type Source = usize;
 
     fn send(&mut self, to: Seat, datagram: &[u8]) {
-        if let Some(connection) = self.links.connection(to) {
+        if let Some(way) = self.links.detour(to) {
+            let _ = way.try_send((to, Bytes::copy_from_slice(datagram)));
+        } else if let Some(connection) = self.links.connection(to) {
             let _ = connection.send_datagram(Bytes::copy_from_slice(datagram));
         }
     }

@@ -5,10 +5,12 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
+use iroh::defaults::prod;
 use iroh::dns::DnsResolver;
 use iroh::endpoint::{BindOpts, Connection, presets};
 use iroh::tls::CaTlsConfig;
 use iroh::{Endpoint, EndpointAddr, RelayMap, RelayMode, RelayUrl, TransportAddr};
+use iroh_relay::client::ClientBuilder;
 use skidline_net::FOR_THE_PLAYER;
 use skidline_sync::SecretKey;
 use tokio::runtime::Handle;
@@ -16,9 +18,9 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::time::{sleep, timeout};
 
 use crate::path_guard::PathGuard;
-use crate::tunnel::{self, Mending};
+use crate::tunnel::{self, Directory, Mending};
 use crate::worker::Worker;
-use crate::{punch, quic};
+use crate::{detour, punch, quic};
 
 pub(crate) const RACE_ALPN: &[u8] = b"skidline/race/1";
 const LOBBY_ALPN: &[u8] = b"skidline/lobby/1";
@@ -34,7 +36,7 @@ const THROTTLING_CHECK: Duration = Duration::from_secs(1);
 pub enum Relay {
     /// Nobody. It works where players can reach each other directly, as on one LAN.
     None,
-    /// The nearest of the public relays that iroh's makers run.
+    /// The nearest of the public relays that iroh's makers run, with another as its spare.
     Public,
     /// This one.
     At {
@@ -72,6 +74,10 @@ pub struct Node {
     pub(crate) mending: Arc<Mending>,
     guests: Option<mpsc::Receiver<Connection>>,
     relay: Relay,
+    spare: Option<RelayUrl>,
+    detour_key: iroh::SecretKey,
+    /// The tunnel of its detours, if it has a relay.
+    detour_proxy: Option<String>,
     /// For a node that hides its address, the only relays that may learn it.
     confidants: Option<RelayMap>,
     runtime: Worker,
@@ -111,9 +117,12 @@ impl Node {
             .hooks(PathGuard)
             .relay_mode(relay.mode());
         let mending = Arc::<Mending>::default();
+        let mut detour_proxy = None;
         if !matches!(relay, Relay::None) {
             let resolver = runtime.block_on(async { DnsResolver::new() });
-            let proxy = runtime.block_on(tunnel::open(resolver.clone(), mending.clone()))?;
+            let directory = Directory::new(resolver.clone());
+            let proxy = runtime.block_on(tunnel::open(directory.clone(), mending.clone()))?;
+            detour_proxy = Some(runtime.block_on(tunnel::open(directory, Arc::default()))?);
             builder =
                 builder.dns_resolver(resolver).proxy_url(proxy.parse().map_err(io::Error::other)?);
         }
@@ -140,9 +149,26 @@ impl Node {
             mending,
             guests: Some(guests),
             relay: relay.clone(),
+            spare: None,
+            detour_key: detour::key_from(key),
+            detour_proxy,
             confidants,
             runtime,
         })
+    }
+
+    /// Names a second relay, through which a race goes on if the first dies. Call it before [`address`](Node::address).
+    ///
+    /// It is contacted whenever a seat is silent, and then sees the address of a node that hides too. The first relay's certificate is trusted for it.
+    pub fn with_spare_relay(mut self, url: Option<RelayUrl>) -> Node {
+        self.spare = url;
+        self
+    }
+
+    /// The one that it [was given](Node::with_spare_relay), or else for [`Relay::Public`] a public one that is not its own.
+    pub fn spare_relay(&self) -> Option<RelayUrl> {
+        let (None, Relay::Public) = (&self.spare, &self.relay) else { return self.spare.clone() };
+        Some(public_spare(self.endpoint.addr().relay_urls().next()?))
     }
 
     /// Waits at most `patience` for a relay to take this node on, and says whether one did.
@@ -157,6 +183,9 @@ impl Node {
         let mut address = self.endpoint.addr();
         for decoy in punch::DECOYS {
             address.addrs.remove(&TransportAddr::Ip(decoy.into()));
+        }
+        if self.detour_proxy.is_some() {
+            address.addrs.extend(detour::marks(self.detour_key.public(), self.spare_relay()));
         }
         match &self.relay {
             // The endpoint names its relay only once it has got through, which may be too late.
@@ -193,12 +222,23 @@ impl Node {
 
     /// A rival could name a relay of its own, only to see who connects to it.
     pub(crate) fn safe_to_dial(&self, mut address: EndpointAddr) -> EndpointAddr {
+        address.addrs.retain(|it| it.is_relay() || it.is_ip());
         if let Some(confidants) = &self.confidants {
             address
                 .addrs
                 .retain(|it| matches!(it, TransportAddr::Relay(url) if confidants.contains(url)));
         }
         address
+    }
+
+    /// None if this node has no relay, or hides its address from that one.
+    pub(crate) fn detour_through(&self, url: RelayUrl) -> Option<ClientBuilder> {
+        let is_safe = self.spare.as_ref() == Some(&url)
+            || self.confidants.as_ref().is_none_or(|it| it.contains(&url));
+        let proxy = self.detour_proxy.as_ref().filter(|_| is_safe)?.parse().ok()?;
+        let resolver = self.endpoint.dns_resolver().ok()?.clone();
+        let relay = ClientBuilder::new(url, self.detour_key.clone(), resolver);
+        Some(relay.tls_client_config(self.endpoint.tls_config().clone()).proxy_url(proxy))
     }
 
     /// Where to run a lobby's tasks. They share one thread with the race's links, and must not block.
@@ -211,6 +251,12 @@ impl Drop for Node {
     fn drop(&mut self) {
         let _ = self.runtime.block_on(async { timeout(GOODBYE, self.endpoint.close()).await });
     }
+}
+
+/// The nearest to `home` of the others.
+fn public_spare(home: &RelayUrl) -> RelayUrl {
+    let (east, west) = (prod::default_na_east_relay().url, prod::default_na_west_relay().url);
+    if *home == east || *home == prod::default_ap_relay().url { west } else { east }
 }
 
 /// A key has the same port in each process, if that is free. With no relay, two players who have

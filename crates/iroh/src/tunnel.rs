@@ -48,10 +48,16 @@ struct Addresses {
 }
 
 /// Where the relays are. A name can't be looked up while the line is down, which is just when iroh dials.
-struct Directory {
+pub struct Directory {
     resolver: DnsResolver,
     /// For each host and port, those of the last lookups that found any.
     last: Mutex<HashMap<(String, u16), Finds>>,
+}
+
+impl Directory {
+    pub fn new(resolver: DnsResolver) -> Arc<Directory> {
+        Arc::new(Directory { resolver, last: Mutex::default() })
+    }
 }
 
 type Finds = watch::Sender<Vec<SocketAddr>>;
@@ -64,12 +70,11 @@ pub struct Mending {
 }
 
 /// Serves for as long as the runtime, and gives the proxy's URL.
-pub async fn open(resolver: DnsResolver, mending: Arc<Mending>) -> io::Result<String> {
+pub async fn open(directory: Arc<Directory>, mending: Arc<Mending>) -> io::Result<String> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let login = format!("{}:{}", fresh_life(), fresh_life());
     let url = format!("http://{login}@{}", listener.local_addr()?);
     let pass = data_encoding::BASE64.encode(login.as_bytes());
-    let directory = Arc::new(Directory { resolver, last: Mutex::default() });
     tokio::spawn(async move {
         let mut strangers = VecDeque::<JoinHandle<_>>::new();
         loop {

@@ -106,6 +106,21 @@ pub fn vet_guess(data: &Path, ticket: &Ticket, has_a_note: bool) -> Result<()> {
     Ok(())
 }
 
+/// The ticket's spare relay, if that may learn the address: it is public, is `given` now, or has been before.
+pub fn trusted_spare(data: &Path, ticket: &Ticket, given: &[RelayUrl]) -> Option<RelayUrl> {
+    let url = ticket.spare.clone()?;
+    let mark = data.join(ticket.secret.name()).join(mark_of(&url));
+    if given.contains(&url) {
+        let _hide_has_warned = within(LISTING, move || Ok(std::fs::File::create(mark)?));
+    } else if !(Relay::At { url: url.clone(), certificate: None }).is_public()
+        && !within(LISTING, move || Ok(skidline_net::is_there(&mark)?)).unwrap_or(false)
+    {
+        warn!("warning: you have no spare relay, since {}", untrusted(&url, "--trust-relay"));
+        return None;
+    }
+    Some(url)
+}
+
 fn mark_of(relay: &RelayUrl) -> String {
     format!("{TRUSTED}{}", Hash::of(relay.as_str().as_bytes()))
 }

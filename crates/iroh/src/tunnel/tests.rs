@@ -60,7 +60,9 @@ async fn a_name_with_no_address_is_given_up() {
 #[tokio::test]
 async fn strangers_push_out_only_each_other() {
     let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = open(DnsResolver::custom(HalfDeaf(Vec::new())), Arc::default()).await.unwrap();
+    let url = open(Directory::new(DnsResolver::custom(HalfDeaf(Vec::new()))), Arc::default())
+        .await
+        .unwrap();
     let (login, proxy) = url.trim_start_matches("http://").split_once('@').unwrap();
     let (target, pass) =
         (relay.local_addr().unwrap(), data_encoding::BASE64.encode(login.as_bytes()));
@@ -120,7 +122,9 @@ async fn a_relay_whose_address_has_died_is_reached_at_its_other() {
     let ips = [Ipv4Addr::LOCALHOST, Ipv4Addr::new(127, 0, 0, 2)];
     let first = TcpListener::bind((ips[0], 0)).await.unwrap();
     let port = first.local_addr().unwrap().port();
-    let url = open(DnsResolver::custom(HalfDeaf(ips.into())), Arc::default()).await.unwrap();
+    let url = open(Directory::new(DnsResolver::custom(HalfDeaf(ips.into()))), Arc::default())
+        .await
+        .unwrap();
     let (login, proxy) = url.trim_start_matches("http://").split_once('@').unwrap();
     let pass = data_encoding::BASE64.encode(login.as_bytes());
     let head = format!(
@@ -196,7 +200,8 @@ async fn first_byte(proxys_url: &str, port: u16) -> u8 {
 #[tokio::test]
 async fn a_relay_is_dialled_where_it_last_was_while_its_name_cannot_be_looked_up() {
     let (port, names) = (answer_with(7, (Ipv4Addr::LOCALHOST, 0)).await, Fickle::default());
-    let url = open(DnsResolver::custom(names.clone()), Arc::default()).await.unwrap();
+    let url =
+        open(Directory::new(DnsResolver::custom(names.clone())), Arc::default()).await.unwrap();
     for found in [Some(Ipv4Addr::LOCALHOST), None] {
         *names.0.lock().unwrap() = found;
         assert_eq!(first_byte(&url, port).await, 7);
@@ -209,7 +214,8 @@ async fn a_relay_that_has_moved_is_found_though_its_old_address_still_answers() 
     let (old, new) = (Ipv4Addr::LOCALHOST, Ipv4Addr::new(127, 0, 0, 2));
     let (port, names) = (answer_with(1, (old, 0)).await, Fickle::default());
     answer_with(2, (new, port)).await;
-    let url = open(DnsResolver::custom(names.clone()), Arc::default()).await.unwrap();
+    let url =
+        open(Directory::new(DnsResolver::custom(names.clone())), Arc::default()).await.unwrap();
     for found in [old, new] {
         *names.0.lock().unwrap() = Some(found);
         first_byte(&url, port).await;
