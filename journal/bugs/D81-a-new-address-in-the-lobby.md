@@ -1,6 +1,6 @@
 # D81. A guest by the link whose address changed in the lobby was ranked last
 
-**State:** fixed in part. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 A guest moved to another address, and the host started a few seconds later. The guest was on the card, never got it, and was ranked last. If the host moved, every guest by the link was thrown out.
@@ -21,11 +21,9 @@ After 10 s with no introducer every guest by the link is out until its next hell
 
 ## What failed
 A second tester cut the host's line for 6 s, and a guest quit meanwhile. The word of that was lost with the socket that the host now drops, so the guest stayed in the lobby and was ranked last, in 4 of 4 runs.
-Hence those 4 s (`room.rs`), and `a_guest_who_left_while_the_host_had_no_introducer_is_seen_out`. If the host starts within them, the guest who quit still gets a seat, like one whose machine has just died.
+Hence those 4 s (`room.rs`), and `a_guest_who_left_while_the_host_had_no_introducer_is_seen_out`.
 
-A tester found two holes in that roll call. It waited for the introducer to be back, so guests who had given up on it kept their seats, and were ranked last or kept the race from starting. Now they are seen out after 10 s without it,
-and the same holds of a start within those. And it took a loss to last until the host next looked, but a browser dials again at once. Now the endpoint counts its losses (`Endpoint::introduction`).
+A tester found two holes in that roll call. It waited for the introducer to be back, so guests who had given up on it kept their seats, and were ranked last or kept the race from starting. Now they are seen out after 10 s without it. And it took a loss to last until the host next looked, but a browser dials again at once. Now the endpoint counts its losses (`Endpoint::introduction`).
 The tests are `a_guest_is_seen_out_while_the_introducer_stays_away_and_can_come_back`, `the_roll_is_called_though_the_introducer_was_lost_and_found_between_two_looks` and `a_loss_of_the_introducer_shows_after_it_is_found_again`.
 
-## What is left
-`a_guest_who_has_not_answered_the_roll_call_is_dealt_no_seat` in `crates/lobby/src/room/tests.rs` is expected to fail.
+Last, a start within those 4 or 10 s gave a seat to a guest who had quit. The card now waits until each guest has answered or is seen out: `a_guest_who_has_not_answered_the_roll_call_is_dealt_no_seat`.

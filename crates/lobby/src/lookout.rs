@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use skidline_sync::{Status, Time};
+use skidline_sync::{Config, Status, Time};
 
 use crate::{Notice, Refusal};
 
-/// How long the seats have to answer before the host is asked, and again once it has said that there is a newer race.
+/// How long the seats have to answer once the host has said that there is a newer race.
 const SILENCE: Duration = Duration::from_secs(3);
 /// It is done before the race gives up by itself.
 const LONGEST: Duration = Duration::from_secs(50);
@@ -44,11 +44,13 @@ impl Lookout {
             Some(Gathering(_) | Filling(_) | Start(_) | Refused(Refusal::Started | Refusal::Full))
         );
         self.told = is_newer.then(|| self.told.unwrap_or(now));
+        // For so long its race may still keep its seat.
+        let window = Config::default().rejoin_window;
         if race != Status::Lobby || now - self.began > LONGEST {
             Advice::Stay
-        } else if self.told.is_some_and(|told| now - told > SILENCE) {
+        } else if now - self.began > window && self.told.is_some_and(|told| now - told > SILENCE) {
             Advice::MoveOn
-        } else if now - self.began > SILENCE {
+        } else if now - self.began > window - SILENCE {
             Advice::Ask
         } else {
             Advice::Wait

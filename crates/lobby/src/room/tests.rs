@@ -193,10 +193,15 @@ fn one_who_hides_and_one_who_comes_by_the_link_are_never_in_one_race() {
 
 /// Its bots have given up during a long pause.
 #[test]
-#[should_panic(expected = "known issue D47")]
 fn a_host_that_is_left_alone_deals_no_card() {
-    let dealt_at = start_in(&mut started(&[true]), 25..=99);
-    assert_eq!(dealt_at, None, "known issue D47: a card with one seat makes no roster");
+    let (mut room, host) = (started(&[true]), player(0, true));
+    for second in 25..=99 {
+        start_in(&mut room, second..=second);
+        assert!(!matches!(room.notice(&host.key), Notice::Start(_)), "one seat makes no roster");
+    }
+    assert_eq!(room.notice(&host.key), Notice::Gathering(vec![host.clone()]));
+    room.advance(Time(100_000_000), true);
+    assert_eq!(room.notice(&host.key), Notice::Filling(7));
 }
 
 #[test]
@@ -257,17 +262,28 @@ fn the_roll_is_called_though_the_introducer_was_lost_and_found_between_two_looks
 }
 
 #[test]
-#[should_panic(expected = "known issue D333")]
 fn the_next_race_does_not_start_with_a_newcomer_in_a_regulars_place() {
     let mut room = started(&[false, false]);
     room.reopen(player(0, false));
     let newcomer = player(2, false);
     room.admit(Hello::new(&room.secret, newcomer.clone(), 0), Door::Link(newcomer.key)).unwrap();
-    assert!(!room.advance(Time(1), false), "known issue D333: it goes by the head count");
+    assert!(!room.advance(Time(1), false), "it goes by the head count");
 }
 
 #[test]
-#[should_panic(expected = "known issue D81")]
+fn a_regular_gets_its_place_back_from_the_latest_newcomer() {
+    let mut room = started(&[false, false]);
+    room.reopen(player(0, false));
+    let mut knock = |number: u8| {
+        room.admit(Hello::new(&room.secret, player(number, true), 0), Door::Ticket(number.into()))
+    };
+    (2..=8).for_each(|number| knock(number).unwrap());
+    assert_eq!((knock(9), knock(1)), (Err(Refusal::Full), Ok(())));
+    assert_eq!(room.notice(&player(8, true).key), Notice::Refused(Refusal::Full));
+    assert!(room.advance(Time(1), false));
+}
+
+#[test]
 fn a_guest_who_has_not_answered_the_roll_call_is_dealt_no_seat() {
     let mut room = started(&[false; 3]);
     room.call_the_roll(Some(1), Time(0));
@@ -275,18 +291,22 @@ fn a_guest_who_has_not_answered_the_roll_call_is_dealt_no_seat() {
     room.admit(hello, Door::Link(player(1, false).key)).unwrap();
     room.advance(Time(1), false);
     let notice = room.notice(&player(0, false).key);
-    assert!(!matches!(notice, Notice::Start(it) if it.players.len() == 3), "known issue D81");
+    assert!(!matches!(notice, Notice::Start(it) if it.players.len() == 3));
+    room.call_the_roll(Some(1), Time(5_000_000));
+    room.advance(Time(5_000_000), false);
+    assert!(
+        matches!(room.notice(&player(0, false).key), Notice::Start(it) if it.players.len() == 2)
+    );
 }
 
 #[test]
-#[should_panic(expected = "known issue D28")]
 fn a_rejoiner_stays_for_as_long_as_its_race_keeps_its_seat() {
     use crate::{Advice, Lookout};
     let (mut lookout, next_lobby) = (Lookout::new(Time(0)), Notice::Gathering(Vec::new()));
     for second in 4..10 {
         let now = Time(0) + Duration::from_secs(second);
         let advice = lookout.advise(now, skidline_sync::Status::Lobby, Some(&next_lobby));
-        assert_ne!(advice, Advice::MoveOn, "known issue D28: it goes after {second} s");
+        assert_ne!(advice, Advice::MoveOn, "it goes after {second} s");
     }
 }
 
