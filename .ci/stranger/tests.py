@@ -262,6 +262,24 @@ async def a_second_ticket_unhides_nobody_whose_disk_tells_nothing():
     assert not sockets(), "it has a UDP socket"
 
 
+@test
+async def nor_is_its_relay_told_the_address():
+    _, other_relay = await hide_and_crash()
+    [note] = OUT.glob("guest/*/relay-only")
+    make_mute(f"guest/{note.parent.name}")
+    other = player("other", "join", other_relay, data="guest")
+    assert await other.says("Looking for the host|would learn your address") == "would learn your address"
+    [ticket] = set(re.findall(TICKET, (OUT / "host.log").read_text()))
+    await player("again", "join", ticket, data="guest").says("In the lobby")
+
+
+@test
+async def one_who_never_hid_joins_by_a_link_though_its_disk_tells_nothing():
+    link = await host().says(LINK)
+    (OUT / "guest").symlink_to("guest")
+    await player("guest", "join", link).says("In the lobby")
+
+
 def nft(rules):
     subprocess.run(["nft", "-f", "-"], input=rules.encode(), check=True)
 
@@ -493,15 +511,15 @@ async def a_guest_that_crashed_before_it_had_the_card_need_not_give_its_name_aga
 
 
 @test
-async def a_saved_name_is_replaced_whole():
+async def a_latecomer_takes_no_seat_of_one_who_had_no_card_yet():
     ticket, guest = await a_racing_guest()
     guest.crash()
     [name] = OUT.glob("guest/*/guest-1/name")
     shutil.rmtree(name.with_name("heat-1"))
-    os.link(name, OUT / "old")
-    player("again", "join", ticket, data="guest", called="again")
-    await until("the new name is saved", lambda: name.read_text() == "again")
-    assert (OUT / "old").read_text() == "guest", "it was written in place, where a crash could tear it"
+    late = player("late", "join", ticket, data="guest", called="late")
+    assert await late.says("You have seat|not true|without you") == "without you"
+    assert name.read_text() == "guest"
+    await player("again", "join", ticket, data="guest").says("You have seat 1")
 
 
 @test
@@ -568,8 +586,8 @@ async def a_host_and_a_guest_of_one_machine_get_their_own_seats_and_a_latecomer_
         assert await again.says(r"You have seat \d") == f"You have seat {seat}"
 
 
-async def folder_that_the_second_of_two_takes(is_racing, *flags):
-    """Two players of one machine are killed, and the second comes back. With no race, their disk is as if no card had come."""
+async def two_of_a_machine_are_killed(is_racing):
+    """Gives the ticket. With no race, their disk is as if no card had come."""
     seats = f"--players={3 if is_racing else 4}"
     ticket = await player("host", "host", "--no-relay", "--no-link", seats, "--seconds=200").says(TICKET)
     first = player("first", "join", ticket, data="guest", called="first")
@@ -583,6 +601,11 @@ async def folder_that_the_second_of_two_takes(is_racing, *flags):
     for folder, when in (("guest-1", 1001), ("guest-2", 1000)):
         for file in OUT.glob(f"guest/*/{folder}/heat-1/*"):
             os.utime(file, (when, when))
+    return ticket
+
+
+async def folder_that_the_second_of_two_takes(is_racing, *flags):
+    ticket = await two_of_a_machine_are_killed(is_racing)
     for lock in list(OUT.glob("guest/*/guest-*/lock")):
         lock.unlink()
     Program("again", SKIDLINE, "join", ticket, "--headless", "--data", OUT / "guest", *flags)
@@ -600,9 +623,12 @@ async def so_are_two_that_had_no_card_yet():
     assert await folder_that_the_second_of_two_takes(False, "--name=second") == "guest-2"
 
 
-@known_issue
-async def two_seats_that_one_machine_lost_are_told_apart_with_no_name():
-    assert await folder_that_the_second_of_two_takes(False) == "guest-2", "known issue D44: it has the other's key"
+@test
+async def with_no_name_neither_is_taken_and_the_player_is_asked():
+    ticket = await two_of_a_machine_are_killed(True)
+    again = Program("again", SKIDLINE, "join", ticket, "--headless", "--data", OUT / "guest")
+    assert await again.says('You have seat|"first" and "second"') != "You have seat"
+    await player("named", "join", ticket, data="guest", called="second").says("You have seat.*guest-2")
 
 
 async def read_a_result_slowly(seconds):

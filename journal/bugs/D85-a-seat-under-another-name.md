@@ -1,6 +1,6 @@
 # D85. On a shared data folder, `join --name` took another player's seat, or its own too late
 
-**State:** fixed, but for a seat with no name or no card. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 A host and a guest of one machine were killed, came back with their names, and swapped seats. A latecomer under a new name took the seat of a player who had just been killed.
@@ -14,17 +14,18 @@ And a folder's age was taken for the time of death, though the replay is written
 `host` saves its name. Of the seats in a race, `join --name` considers only those of that name, or else those with none, as a host of an older release has (`locker.rs`).
 Among those, or with no `--name`, a folder counts as lately written for 13 s.
 
-## What is left
-A latecomer can still take the seat of a killed player who never gave `--name`, or who had not saved its card yet.
+A player who gives no `--name` has the login saved as its name. If no name was saved, the card's is used. A folder of another name is never taken, even if it has no card.
 
 ## Tests
 `a_host_and_a_guest_of_one_machine_get_their_own_seats_and_a_latecomer_neither` in `.ci/strangers`. In `crates/online/src/locker/tests.rs`, `a_latecomer_takes_no_seat_of_another_name`,
-`a_name_counts_for_more_than_the_age_of_a_folder` and `a_seat_that_is_still_kept_has_written_lately`. `a_latecomer_takes_no_seat_of_one_who_gave_no_name` is expected to fail. The seat with no card has no such test.
+`a_name_counts_for_more_than_the_age_of_a_folder` and `a_seat_that_is_still_kept_has_written_lately`. Also `a_latecomer_takes_no_seat_of_one_who_gave_no_name`.
+`a_latecomer_takes_no_seat_of_one_who_had_no_card_yet` in `.ci/strangers` replaces `a_saved_name_is_replaced_whole`, which demanded that very takeover.
 
 The tests in `.ci/strangers` used to give each process the name of its log, so they rejoined under a new name. They now rejoin under the old one, or with none. They demand what they did before.
 
 ## Cost
 One who comes back under another name, or mistypes it, is told that the race has started, and must try again in time. With no `--name`, two seats that died within 13 s can be mixed up, where it was 10.
+One who changes its name between races has a new key, and is a newcomer to the lobby.
 
 ## What failed
 D44's fix by name, as above.

@@ -45,13 +45,18 @@ impl Player {
 
     /// The name, made safe for a terminal and short enough for the standings.
     pub fn label(&self) -> String {
+        Player::label_of(&self.name)
+    }
+
+    /// The [`label`](Player::label) of anyone with this name.
+    pub fn label_of(name: &str) -> String {
         // A mark that follows no letter would be invisible, as what is left of an emoji is.
         let mut follows_a_letter = false;
         let fit = |&it: &char| {
             follows_a_letter = it.is_alphanumeric() || follows_a_letter && is_combining_mark(it);
             follows_a_letter || " -_.'’".contains(it)
         };
-        let name: String = self.name.trim().chars().filter(fit).take(LONGEST_NAME).collect();
+        let name: String = name.trim().chars().filter(fit).take(LONGEST_NAME).collect();
         if name.trim().is_empty() { "Player".into() } else { name.trim().into() }
     }
 }

@@ -11,10 +11,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use skidline_lobby::{Card, Secret};
+use skidline_lobby::{Card, Player, Secret};
 use skidline_net::{
-    FileError, RosterFile, SeatLock, fresh_key, is_there, list_folder, read_or_create_key,
-    unless_stuck,
+    FileError, RosterFile, SeatLock, fresh_key, is_there, list_folder, read_key,
+    read_or_create_key, unless_stuck,
 };
 use skidline_sync::{Config, SecretKey};
 use skidline_terminal::warn;
@@ -32,6 +32,8 @@ pub const OVER: &str = "over";
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A seat is kept for 10 s, and may have last written its replay 2 s before it died.
 const LATELY: Duration = Duration::from_secs(13);
+/// Of two seats whose last writes are nearer than this, the first to die was still kept when the second did.
+const TOGETHER: Duration = Duration::from_secs(8);
 /// A killed process has usually let go of its folder by then.
 const DYING: Duration = Duration::from_millis(200);
 /// How often a lock is tried.
@@ -55,6 +57,8 @@ pub struct Locker {
     may_have_hidden: bool,
     /// The guests' folders that other processes had, with no race on, as this one was taken. It keeps them until it has a race of its own.
     passed_over: Vec<PathBuf>,
+    /// Its name and that of another lost seat, if nothing says which of the two has come back.
+    pub mistakable: Option<[String; 2]>,
 }
 
 /// One race, and the folder with its card, roster and result.
@@ -81,6 +85,7 @@ impl Locker {
                 key_lock: None,
                 may_have_hidden: false,
                 passed_over: Vec::new(),
+                mistakable: None,
             }
         })
     }
@@ -98,11 +103,11 @@ impl Locker {
             match role {
                 Role::Host => Locker::first_free([race.join(HOST)]),
                 Role::Guest => {
-                    let all = || numbered(&race, "guest");
-                    let own = guests(&race).filter(|it| is_named(it, &name));
+                    let all = || numbered(&race, "guest").filter(|it| !is_anothers(it, &name));
+                    let usual = name.clone().or_else(login);
+                    let own = guests(&race).filter(|it| is_named(it, &usual));
                     let seats = racing(&race);
-                    let rest = all().filter(|it| !(seats.contains(it) && is_anothers(it, &name)));
-                    Ok(Locker::first_free(own.chain(rest))?.map(|it| {
+                    Ok(Locker::first_free(own.chain(all()))?.map(|it| {
                         let passed_over = all().take_while(|its| *its != it.folder);
                         let passed_over = passed_over.filter(|its| !seats.contains(its));
                         Locker { passed_over: passed_over.collect(), ..it }
@@ -133,14 +138,33 @@ impl Locker {
             if free.is_none()
                 && began.elapsed() > DYING
                 && !std::mem::replace(&mut has_watched, true)
-                && let Some(frozen) = folders.into_iter().find_map(Locker::of_a_frozen_process)
+                && let Some(frozen) = folders.iter().cloned().find_map(Locker::of_a_frozen_process)
             {
                 return Ok(Some(frozen));
             }
             match free {
                 None if !is_last_try => std::thread::sleep(RETRY),
+                Some(found) if name.is_none() => return Ok(Some(found.or_another_of(folders))),
                 found => return Ok(found),
             }
+        }
+    }
+
+    /// For one who gives no name. Of seats that were lost together, only one that was given none either is taken unasked.
+    fn or_another_of(self, mut folders: Vec<PathBuf>) -> Locker {
+        let (name, since) = (name_in(&self.folder), last_written(&self.folder));
+        let since = since.and_then(|it| it.checked_sub(TOGETHER));
+        folders.retain(|it| is_anothers(it, &name) && last_written(it) > since);
+        folders.sort_by_cached_key(|it| !is_named(it, &login()));
+        if is_named(&self.folder, &login()) {
+            return self;
+        }
+        match Locker::first_free(folders) {
+            Ok(Some(other)) if is_named(&other.folder, &login()) => other,
+            Ok(Some(other)) => {
+                Locker { mistakable: name.zip(name_in(&other.folder)).map(Into::into), ..self }
+            }
+            Ok(None) | Err(_) => self,
         }
     }
 
@@ -185,7 +209,16 @@ impl Locker {
         let may_have_hidden =
             list_folder(&folder).map_or(true, |it| it.contains(&folder.join(NOTE)));
         let (lock, passed_over) = (Some(lock), Vec::new());
-        Ok(Locker { folder, key, last, lock, key_lock: None, may_have_hidden, passed_over })
+        Ok(Locker {
+            folder,
+            key,
+            last,
+            lock,
+            key_lock: None,
+            may_have_hidden,
+            passed_over,
+            mistakable: None,
+        })
     }
 
     /// Call it before the key is bound. It fails if another process races with it, in whichever of the ticket's races.
@@ -199,19 +232,21 @@ impl Locker {
         self.lock.is_some().then_some(&self.folder)
     }
 
-    /// The name that is `given`, or else the last that was. A card may have been made with that one.
+    /// The name that is `given`, or else the one that this key has had, or else the login. It marks the folder as that player's.
     pub fn name(&self, given: Option<String>) -> Option<String> {
-        let Some(folder) = self.saved_in().map(Path::to_owned) else { return given };
+        let Some(folder) = self.saved_in().map(Path::to_owned) else { return given.or_else(login) };
         let name = given.clone();
         let stored = on_disk(move || {
             let (stored, path) = (name_in(&folder), folder.join(NAME));
-            if let Some(name) = name.filter(|it| Some(it) != stored.as_ref()) {
+            if let Some(name) =
+                name.or(stored.clone()).or_else(login).filter(|it| Some(it) != stored.as_ref())
+            {
                 // The old name would make this another player's seat.
                 write_whole(&path, name.as_bytes()).inspect_err(|_| _ = fs::remove_file(&path))?;
             }
             Ok(stored)
         });
-        given.or(stored.ok().flatten())
+        given.or(stored.ok().flatten()).or_else(login)
     }
 
     /// False if its folder had no note of hiding as the key was read. The disk need not be asked again.
@@ -285,7 +320,7 @@ impl Heat {
 }
 
 /// A crash leaves the old contents or the new.
-fn write_whole(path: &Path, bytes: &[u8]) -> Result<()> {
+pub fn write_whole(path: &Path, bytes: &[u8]) -> Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(path.parent().context("no folder")?)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
@@ -315,18 +350,35 @@ fn guests(race: &Path) -> impl Iterator<Item = PathBuf> {
     numbered(race, "guest").take_while(|folder| is_there(folder).unwrap_or(false))
 }
 
-/// The last name to be given with this folder's key. One that can't be read costs no seat, like one that was not saved.
+pub fn login() -> Option<String> {
+    Some(std::env::var(if cfg!(windows) { "USERNAME" } else { "USER" }).unwrap_or_default())
+}
+
+/// The name of this folder's player. One that can't be read costs no seat.
 fn name_in(locker: &Path) -> Option<String> {
-    fs::read_to_string(locker.join(NAME)).ok()
+    fs::read_to_string(locker.join(NAME)).ok().or_else(|| label_in(locker))
+}
+
+/// What its last card calls the player, whose name may not have been saved.
+fn label_in(locker: &Path) -> Option<String> {
+    let card = Heat::read(last_heat(locker).ok()??).ok()?.card;
+    let key = read_key(&locker.join("key")).ok()?.public();
+    Some(card.players.iter().find(|it| it.key == key)?.label())
 }
 
 fn is_named(locker: &Path, name: &Option<String>) -> bool {
-    name.is_some() && name_in(locker) == *name
+    has_name(locker, name) == Some(true)
 }
 
 /// A folder with no name may be anybody's.
 fn is_anothers(locker: &Path, name: &Option<String>) -> bool {
-    name.as_ref().is_some_and(|name| name_in(locker).is_some_and(|it| it != *name))
+    has_name(locker, name) == Some(false)
+}
+
+fn has_name(locker: &Path, name: &Option<String>) -> Option<bool> {
+    let name = name.as_ref()?;
+    let saved = fs::read_to_string(locker.join(NAME)).ok().map(|it| it == *name);
+    saved.or_else(|| Some(label_in(locker)? == Player::label_of(name)))
 }
 
 /// If the disk does not say, the race is rejoined. That costs only time if it was over.

@@ -63,13 +63,17 @@ fn a_name_that_is_left_out_or_was_not_saved_costs_no_seat() {
 }
 
 #[test]
-#[should_panic(expected = "known issue D85")]
 fn a_latecomer_takes_no_seat_of_one_who_gave_no_name() {
-    assert_eq!(
-        folder_taken(Some("Dan"), &[(None, 0)]),
-        None,
-        "known issue D85: it has the other's key"
-    );
+    let race = lost(&[(None, 0)]);
+    let locker = Locker::of_a_lost_seat(race.path(), &None).unwrap().unwrap();
+    let (Heat { mut card, folder, .. }, key) = (locker.last_heat().unwrap(), locker.key.public());
+    drop(locker);
+    let life = skidline_net::fresh_life();
+    card.players.push(Player { name: "login".into(), bot: false, key, address: None, life });
+    fs::write(folder.join(CARD), postcard::to_stdvec(&card).unwrap()).unwrap();
+    let is_taken_by =
+        |name: &str| Locker::of_a_lost_seat(race.path(), &Some(name.into())).unwrap().is_some();
+    assert!(!is_taken_by("Dan") && is_taken_by("login"));
 }
 
 /// As on a full disk, no new file can be made: the path has room for the name's, and not for a temporary one.
