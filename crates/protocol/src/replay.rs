@@ -60,7 +60,7 @@ impl Conditions {
     pub fn began(&self, log: &Log) -> bool {
         // Whoever has every key can sign settings that no session takes.
         (120..=600).contains(&self.checkpoint_interval)
-            && self.protocol == PROTOCOL_VERSION
+            && self.protocol == log.protocol()
             && matches!(log.ruling(0), Some(Ruling::Start { setup, .. }) if *setup == self.hash())
     }
 
@@ -72,7 +72,8 @@ impl Conditions {
     }
 
     pub fn roll_rules(&self) -> Rules {
-        Rules::new(self.checkpoint_interval, self.rejoin_window_ms)
+        let rules = Rules::new(self.checkpoint_interval, self.rejoin_window_ms);
+        Rules { protocol: self.protocol, ..rules }
     }
 
     /// The hash begins with the settings and a short hash of the rules, so that a peer with other
@@ -203,7 +204,7 @@ impl Replay {
     /// several in turn, in any [readable](crate::READABLE_PROTOCOLS) version. The last line of each may be torn.
     pub fn parse(file: &[u8]) -> Result<Replay, MalformedReplay> {
         let read = |reader| match reader {
-            Reader::Live => Ok(Replay { live: Lines::parse(file)?, ..Replay::default() }),
+            Reader::Live(_) => Ok(Replay { live: Lines::parse(file)?, ..Replay::default() }),
             Reader::Frozen(_) => Ok(Replay { old: Lines::parse(file)?, ..Replay::default() }),
         };
         reader(file).map_err(Problem::Version).and_then(read).map_err(MalformedReplay)

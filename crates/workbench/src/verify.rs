@@ -146,7 +146,7 @@ fn verify_abandonment(record: &Abandonment, roster: &Roster) -> Result<ExitCode>
 }
 
 fn verify_proof(proof: &LateProof, roster: &Roster) -> Result<ExitCode> {
-    let cheaters = match proof.verify(roster) {
+    let cheaters = match proof.verify(roster).inspect(|_| note_version(proof.protocol())) {
         Ok(cheaters) => cheaters,
         Err(problem) => {
             warn!("invalid: {problem}");

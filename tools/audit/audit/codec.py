@@ -7,7 +7,7 @@ from blake3 import blake3
 
 from . import packed
 
-VERSION = 5
+VERSION = 6
 
 
 class Type(NamedTuple):

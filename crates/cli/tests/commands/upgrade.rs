@@ -55,7 +55,28 @@ fn and_so_is_all_that_version_4_saved() {
 /// `check.sh` beside those files does this too, and also serves their league. `.ci/run` runs it.
 #[test]
 fn every_command_on_the_files_of_the_release_prints_what_it_did() {
-    let (bench, mut said) = (saved_by("saved-by-96d1da74"), String::new());
+    assert_commands_print_what_they_did(&saved_by("saved-by-96d1da74"));
+}
+
+#[test]
+fn all_that_version_5_saved_is_checked_by_its_rules_and_says_so() {
+    let bench = saved_by("saved-by-5b4cea25");
+    let replays = ["eight", "twelve", "removal", "void"]
+        .map(|race| format!("replay {race}/data --roster {race}/roster.json"));
+    let papers = [
+        "verify abandoned/data/abandonment.json --roster abandoned/roster.json --abandonment",
+        "verify late-proof/proof.json --roster late-proof/roster.json --proof",
+    ];
+    for command in replays.iter().map(String::as_str).chain(papers) {
+        let output = bench.start(command).finish();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && said.contains("of version 5"), "{command}: {said}");
+    }
+    bench.ok("replay removal/data-of-the-removed-seat");
+}
+
+fn assert_commands_print_what_they_did(bench: &Bench) {
+    let mut said = String::new();
     let expected = bench.read("expected.txt");
     assert!(expected.lines().count() > 20);
     for line in expected.lines() {

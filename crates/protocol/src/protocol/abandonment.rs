@@ -108,7 +108,7 @@ impl Abandoned {
     }
 
     /// The signed text. It has no `outcome`, so it can't pass for the statement of a result.
-    fn text(&self, claims: &[Claim]) -> String {
+    fn text(&self, protocol: u32, claims: &[Claim]) -> String {
         #[derive(Serialize)]
         struct Text<'a> {
             protocol: u32,
@@ -118,7 +118,7 @@ impl Abandoned {
             claims: Option<Hash>,
         }
         let claims = (!claims.is_empty()).then(|| Hash::of(&encode(&claims)));
-        let text = Text { protocol: PROTOCOL_VERSION, proved: self, claims };
+        let text = Text { protocol, proved: self, claims };
         serde_json::to_string(&text).expect("plain values always encode")
     }
 }
@@ -133,7 +133,7 @@ pub struct Abandonment {
     certificate: Option<CheckpointCertificate>,
     proof: Option<Proof>,
     claims: Vec<Claim>,
-    /// The evidence of a record of an earlier version, which leaves those empty.
+    /// The evidence of a record of version 3 or 4, which leaves those empty.
     old: Option<Box<Evidence>>,
 }
 
@@ -201,7 +201,7 @@ impl Abandonment {
     ) -> Abandonment {
         let abandonment =
             Abandoned::of(account, log, certificate.as_ref(), proof.as_ref(), &claims)
-                .text(&claims);
+                .text(PROTOCOL_VERSION, &claims);
         let (signature, log) = (key.sign(abandonment.as_bytes()), log.entries().to_vec());
         Abandonment { abandonment, signature, log, certificate, proof, claims, old: None }
     }
@@ -217,7 +217,7 @@ impl Abandonment {
         let rest = Value::Array(vec![log, certificate.into(), proof.into(), claims.into()]);
         let (mut log, mut certificate, mut proof, mut claims, mut old) = Default::default();
         match Reader::of_text(&abandonment)? {
-            Reader::Live => (log, certificate, proof, claims) = serde_json::from_value(rest)?,
+            Reader::Live(_) => (log, certificate, proof, claims) = serde_json::from_value(rest)?,
             Reader::Frozen(version) => {
                 let (log, certificate, proof, claims) = serde_json::from_value(rest)?;
                 old = Some(Box::new(Evidence { version, log, certificate, proof, claims }));
@@ -237,7 +237,8 @@ impl Abandonment {
 
     /// The version of the protocol that its race was run by, and by whose rules it is checked.
     pub fn protocol(&self) -> u32 {
-        self.old.as_ref().map_or(PROTOCOL_VERSION, |it| it.version as u32)
+        let live = || Reader::live_version(&self.abandonment);
+        self.old.as_ref().map_or_else(live, |it| it.version as u32)
     }
 
     /// The file.
@@ -265,12 +266,12 @@ impl Abandonment {
         if !roster.signed(account.seat, self.abandonment.as_bytes(), &self.signature) {
             return Err(InvalidAbandonment::BadSignature(account.seat));
         }
-        let (log, context) =
-            Log::follow(&self.log, roster).map_err(InvalidAbandonment::UnprovedRuling)?;
+        let (log, context) = Log::follow(self.protocol(), &self.log, roster)
+            .map_err(InvalidAbandonment::UnprovedRuling)?;
         let (certificate, proof) = (self.certificate.as_ref(), self.proof.as_ref());
         let proved = Abandoned::of(account, &log, certificate, proof, &self.claims);
         self.check_evidence(&proved, &log, &context)?;
-        (proved.text(&self.claims) == self.abandonment)
+        (proved.text(log.protocol(), &self.claims) == self.abandonment)
             .then_some(proved)
             .ok_or(InvalidAbandonment::OtherText)
     }

@@ -4,6 +4,7 @@
 //! a peer of version 3 it is a request to join with other rules, which that believes on the link's word alone. So
 //! it has no signature, and where that would be it names its sender's version.
 
+use super::packet::LinkKey;
 use super::signing::encode;
 use super::version::old;
 use crate::{Bytes, Hash, Life, Roster, Seat};
@@ -12,8 +13,9 @@ use crate::{Bytes, Hash, Life, Roster, Seat};
 pub struct GreetingKeys {
     me: Seat,
     outgoing: [u8; 32],
-    /// Those of versions 3 and 4. A peer of version 4 greets nobody until it is greeted, but its own datagrams show it.
+    /// Those of versions 3 to 5. A peer of version 4 or 5 greets nobody until it is greeted, but its own datagrams show it.
     incoming: [[u8; 32]; 2],
+    of_5: LinkKey,
 }
 
 impl GreetingKeys {
@@ -24,7 +26,8 @@ impl GreetingKeys {
             blake3::derive_key("skidline/1 link", &encode(&(shared, race, from, to)))
         };
         let of_4 = blake3::derive_key("skidline link", &encode(&(4u32, shared, race, peer, me)));
-        GreetingKeys { me, outgoing: derive(me, peer), incoming: [derive(peer, me), of_4] }
+        let of_5 = LinkKey::of_version(5, shared, Bytes(race.0), (peer, me));
+        GreetingKeys { me, outgoing: derive(me, peer), incoming: [derive(peer, me), of_4], of_5 }
     }
 
     /// The greeting of a peer of `version`, whose own setup this is.
@@ -45,6 +48,7 @@ impl GreetingKeys {
         // It takes as long whichever byte is wrong.
         let wrong = |key| tag(key, body).into_iter().zip(theirs).fold(0, |all, (a, b)| all | a ^ b);
         self.incoming.iter().any(|key| wrong(key) == 0) && !body.ends_with(&name(version).0)
+            || self.of_5.open(datagram, None).is_some()
     }
 }
 

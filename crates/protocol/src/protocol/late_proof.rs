@@ -9,7 +9,7 @@ use serde_json::Value;
 use crate::protocol::log::{Entry, Log};
 use crate::protocol::proof::Proof;
 use crate::protocol::version::{OtherProtocol, Reader, Unread, UnreadableVersion};
-use crate::{PROTOCOL_VERSION, Roster, Seat, Seats};
+use crate::{Roster, Seat, Seats};
 
 /// Proof that seats signed two inputs for one frame of a race, as a file. It changes no result.
 ///
@@ -63,7 +63,7 @@ impl LateProof {
     /// Nothing is checked.
     #[doc(hidden)]
     pub fn new(log: &Log, forks: Vec<Proof>) -> LateProof {
-        LateProof { protocol: PROTOCOL_VERSION, log: log.entries().to_vec(), forks }
+        LateProof { protocol: log.protocol(), log: log.entries().to_vec(), forks }
     }
 
     /// Reads the file.
@@ -73,12 +73,17 @@ impl LateProof {
     }
 
     fn read(File { protocol, log, forks }: File) -> Result<LateProof, Unread> {
-        if Reader::of(Some(protocol))? != Reader::Live {
+        if Reader::of(Some(protocol))? != Reader::Live(protocol) {
             let why = format_args!("version {protocol} of the protocol had none");
             return Err(serde_json::Error::custom(why).into());
         }
         let (log, forks) = (serde_json::from_value(log)?, serde_json::from_value(forks)?);
         Ok(LateProof { protocol, log, forks })
+    }
+
+    /// The version of the protocol that its race was run by.
+    pub fn protocol(&self) -> u32 {
+        self.protocol
     }
 
     /// The file.
@@ -89,8 +94,8 @@ impl LateProof {
     /// Checks everything, trusting only `roster`, and gives the seats that it convicts: at least one.
     pub fn verify(&self, roster: &Roster) -> Result<Seats, InvalidLateProof> {
         OtherProtocol::check(self.protocol, roster)?;
-        let (log, context) =
-            Log::follow(&self.log, roster).map_err(InvalidLateProof::UnprovedRuling)?;
+        let (log, context) = Log::follow(self.protocol, &self.log, roster)
+            .map_err(InvalidLateProof::UnprovedRuling)?;
         let mut cheaters = Seats::NONE;
         for fork @ Proof::Inputs(claim, _) in &self.forks {
             let seat = claim.seat();

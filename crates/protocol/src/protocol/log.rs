@@ -8,7 +8,9 @@ use crate::protocol::lineup::Lineup;
 use crate::protocol::mark::Term;
 use crate::protocol::ruling::{Decision, Height, Ruling, Tally, quorum};
 use crate::protocol::signing::{Binding, Certificate, Signable, SignedKind, SigningContext};
-use crate::{Certified, Change, Details, Frame, Life, Outcome, Roster, Seat, Seats, Why};
+use crate::{
+    Certified, Change, Details, Frame, Life, Outcome, PROTOCOL_VERSION, Roster, Seat, Seats, Why,
+};
 
 /// A ballot in the agreement on one ruling.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,6 +53,7 @@ pub struct Admission {
 
 #[derive(Clone, Debug)]
 pub struct Log {
+    protocol: u32,
     entries: Vec<Entry>,
     /// The members at each height, up to and including the present one.
     members: Vec<Seats>,
@@ -60,15 +63,22 @@ pub struct Log {
 impl Log {
     pub fn new(roster: &Roster) -> Log {
         let (seats, entries) = (roster.seats(), Vec::new());
-        Log { entries, members: vec![seats], lineup: Lineup::new(seats) }
+        Log {
+            protocol: PROTOCOL_VERSION,
+            entries,
+            members: vec![seats],
+            lineup: Lineup::new(seats),
+        }
     }
 
     /// Checks each entry against the members that the ones before it leave. Fails with the index of a bad one.
     pub(crate) fn follow(
+        protocol: u32,
         entries: &[Entry],
         roster: &Roster,
     ) -> Result<(Log, SigningContext), usize> {
-        let (mut log, mut context) = (Log::new(roster), SigningContext::new(roster.clone()));
+        let mut log = Log { protocol, ..Log::new(roster) };
+        let mut context = SigningContext::of_version(protocol, roster.clone());
         for (height, entry) in entries.iter().enumerate() {
             if !log.is_next(entry, &context) {
                 return Err(height);
@@ -76,6 +86,11 @@ impl Log {
             log.push(entry.clone(), &mut context);
         }
         Ok((log, context))
+    }
+
+    /// The version of its race. Only one that was read from a file can have an earlier one.
+    pub fn protocol(&self) -> u32 {
+        self.protocol
     }
 
     pub fn height(&self) -> Height {

@@ -19,7 +19,7 @@ use crate::protocol::ruling::Height;
 use crate::protocol::run::{Claim, Sequel};
 use crate::protocol::signing::{SigningContext, encode};
 use crate::protocol::snapshot::{PIECE, PieceId};
-use crate::{Bytes, Frame, PROTOCOL_VERSION, PerSeat, Seat, Seats, SecretKey};
+use crate::{Bytes, Frame, Hash, PROTOCOL_VERSION, PerSeat, Seat, Seats, SecretKey};
 
 /// No datagram is longer.
 pub const MAX_DATAGRAM: usize = 1200;
@@ -275,10 +275,17 @@ impl LinkKey {
         peer: Seat,
     ) -> Option<[LinkKey; 2]> {
         let shared = key.shared_with(&context.roster().key(peer)?);
-        let derive = |from: Seat, to: Seat| {
-            LinkKey(Cipher::new(&encode(&(PROTOCOL_VERSION, shared, context.race(), from, to))))
-        };
-        Some([derive(me, peer), derive(peer, me)])
+        let derive = |ends| LinkKey::of_version(PROTOCOL_VERSION, shared, context.race(), ends);
+        Some([(me, peer), (peer, me)].map(derive))
+    }
+
+    pub(super) fn of_version(
+        protocol: u32,
+        shared: [u8; 32],
+        race: Hash,
+        (from, to): (Seat, Seat),
+    ) -> LinkKey {
+        LinkKey(Cipher::new(&encode(&(protocol, shared, race, from, to))))
     }
 
     /// The receipt for the gossip with this id. It differs by link, so that nobody can make two

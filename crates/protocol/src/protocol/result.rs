@@ -107,10 +107,14 @@ impl Statement {
     /// The one text that every signer signs: compact JSON with its keys in order.
     #[doc(hidden)]
     pub fn text(&self) -> String {
+        self.text_in(PROTOCOL_VERSION)
+    }
+
+    fn text_in(&self, protocol: u32) -> String {
         use serde_json::json;
         let mut fields =
             BTreeMap::from([("race", json!(self.race)), ("removed", json!(self.removed))]);
-        fields.insert("protocol", json!(PROTOCOL_VERSION));
+        fields.insert("protocol", json!(protocol));
         fields.extend([("charged", json!(self.charged)), ("lives", json!(self.lives))]);
         fields.extend(self.standings.as_ref().map(|standings| ("standings", json!(standings))));
         let lists = [("places", &self.places), ("teams", &self.teams)];
@@ -229,7 +233,7 @@ pub struct RaceResult {
     pub log: Vec<Entry>,
     #[doc(hidden)]
     pub proof: Option<Proof>,
-    /// The log and proof of a result of an earlier version. The two above are then empty, so no live rule sees any of it.
+    /// The log and proof of a result of version 3 or 4. The two above are then empty, so no live rule sees any of it.
     #[doc(hidden)]
     pub old: Option<Box<frozen::result::Evidence>>,
 }
@@ -322,7 +326,7 @@ impl RaceResult {
         let (rest, (mut log, mut proof, mut old)) =
             (Value::Array(vec![log, proof.into()]), Default::default());
         match reader {
-            Reader::Live => (log, proof) = serde_json::from_value(rest)?,
+            Reader::Live(_) => (log, proof) = serde_json::from_value(rest)?,
             Reader::Frozen(version) => {
                 let (log, proof) = serde_json::from_value(rest)?;
                 old = Some(Box::new(frozen::result::Evidence { version, log, proof }));
@@ -333,7 +337,8 @@ impl RaceResult {
 
     /// The version of the protocol that its race was run by, and by whose rules it is checked.
     pub fn protocol(&self) -> u32 {
-        self.old.as_ref().map_or(PROTOCOL_VERSION, |it| it.version as u32)
+        let live = || Reader::live_version(&self.statement);
+        self.old.as_ref().map_or_else(live, |it| it.version as u32)
     }
 
     /// The result file.
@@ -360,7 +365,7 @@ impl RaceResult {
         }
         let (log, context) = self.follow_log(roster)?;
         let statement = Statement::of(&log, roster).ok_or(InvalidResult::NoOutcome)?;
-        if statement.text() != self.statement {
+        if statement.text_in(log.protocol()) != self.statement {
             return Err(InvalidResult::OtherStatement);
         }
         match statement.outcome {
@@ -393,7 +398,7 @@ impl RaceResult {
         &self,
         roster: &Roster,
     ) -> Result<(Log, SigningContext), InvalidResult> {
-        Log::follow(&self.log, roster).map_err(InvalidResult::UnprovedRuling)
+        Log::follow(self.protocol(), &self.log, roster).map_err(InvalidResult::UnprovedRuling)
     }
 
     fn check_signatures(&self, lineup: &Lineup, roster: &Roster) -> Result<(), InvalidResult> {

@@ -71,6 +71,7 @@ impl<T, S> Certificate<T, S> {
 /// Makes and checks the signatures of one race.
 #[derive(Clone, Debug)]
 pub struct SigningContext {
+    protocol: u32,
     roster: Roster,
     race: Hash,
     /// The hash of the start ruling, which names every life. Zero until the start.
@@ -87,8 +88,14 @@ pub struct SigningContext {
 
 impl SigningContext {
     pub fn new(roster: Roster) -> SigningContext {
+        SigningContext::of_version(PROTOCOL_VERSION, roster)
+    }
+
+    /// For what a race of that version has saved.
+    pub(crate) fn of_version(protocol: u32, roster: Roster) -> SigningContext {
         let race = Hash::of(&encode(&roster));
         SigningContext {
+            protocol,
             roster,
             race,
             start: Hash::default(),
@@ -198,7 +205,7 @@ impl SigningContext {
             Binding::Term(term) => *self.terms[seat].get(usize::from(term)).unwrap_or(&self.start),
         };
         // With the version, so that no older reader takes a log of this one, whatever is added to it.
-        encode(&(b"skidline:", PROTOCOL_VERSION, self.race, binding, T::kind() as u8, seat, body))
+        encode(&(b"skidline:", self.protocol, self.race, binding, T::kind() as u8, seat, body))
     }
 }
 

@@ -56,7 +56,8 @@ impl OtherProtocol {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reader {
     Frozen(Version),
-    Live,
+    /// This version stores the same types as the present one. Its signatures and a few rules go by its number.
+    Live(u32),
 }
 
 impl Reader {
@@ -65,7 +66,7 @@ impl Reader {
         match protocol {
             None | Some(3) => Ok(Reader::Frozen(Version::V3)),
             Some(4) => Ok(Reader::Frozen(Version::V4)),
-            Some(PROTOCOL_VERSION) => Ok(Reader::Live),
+            Some(version @ 5..=PROTOCOL_VERSION) => Ok(Reader::Live(version)),
             protocol => Err(UnreadableVersion { protocol }),
         }
     }
@@ -76,7 +77,17 @@ impl Reader {
         struct Text {
             protocol: Option<u32>,
         }
-        serde_json::from_str(text).map_or(Ok(Reader::Live), |it: Text| Reader::of(it.protocol))
+        let named = serde_json::from_str(text).map(|it: Text| it.protocol);
+        Reader::of(named.unwrap_or(Some(PROTOCOL_VERSION)))
+    }
+
+    /// The version by which evidence in live types is checked, beside this signed text.
+    pub fn live_version(text: &str) -> u32 {
+        if let Ok(Reader::Live(version)) = Reader::of_text(text) {
+            version
+        } else {
+            PROTOCOL_VERSION
+        }
     }
 }
 

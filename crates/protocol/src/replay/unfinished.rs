@@ -5,7 +5,7 @@ use super::merged::MergedCells;
 use super::{InvalidReplay, Replay};
 use crate::base::game::saved;
 use crate::protocol::log::{Entry, Log};
-use crate::protocol::version::OtherProtocol;
+use crate::protocol::version::{OtherProtocol, Reader};
 use crate::{Change, Frame, Game, Hash, Input, InvalidResult, PROTOCOL_VERSION, Roster, Seat, Why};
 
 /// The rulings of a race so far, each with its quorum's signatures. They say which process signs for each seat.
@@ -43,9 +43,14 @@ impl Rulings {
         files: &[Replay],
         make_game: impl FnOnce(&str) -> Option<G>,
     ) -> Result<Unfinished, InvalidReplay> {
-        OtherProtocol::check(PROTOCOL_VERSION, roster).map_err(InvalidResult::from)?;
+        // They name no version, but their signatures are good only in that of their replay.
+        let header = files.iter().find_map(|it| it.live.headers.first());
+        let protocol = header.map(|it| it.conditions.protocol).or(roster.protocol());
+        let is_live = |&it: &u32| Reader::of(Some(it)) == Ok(Reader::Live(it));
+        let protocol = protocol.filter(is_live).unwrap_or(PROTOCOL_VERSION);
+        OtherProtocol::check(protocol, roster).map_err(InvalidResult::from)?;
         let (log, context) =
-            Log::follow(&self.log, roster).map_err(InvalidResult::UnprovedRuling)?;
+            Log::follow(protocol, &self.log, roster).map_err(InvalidResult::UnprovedRuling)?;
         let conditions = conditions(files, &log)?;
         let merged = MergedCells::merge(files, log.lineup(), &context)?;
         let play = |last| merged.play(roster.seats(), conditions.roll_rules(), last);

@@ -4,8 +4,8 @@ use serde_json::{Value, json};
 use skidline_sync::wire::encode;
 use skidline_sync::{
     Abandonment, Bytes, Config, Ending, Hash, InvalidAbandonment, InvalidReplay, InvalidResult,
-    Obstacle, OtherProtocol, PROTOCOL_VERSION, RaceResult, Replay, Replayed, Roster, Seat, Seats,
-    SecretKey, Session, Setting, Setup, Time, UnreadableVersion,
+    LateProof, Obstacle, OtherProtocol, PROTOCOL_VERSION, RaceResult, Replay, Replayed, Roster,
+    Seat, Seats, SecretKey, Session, Setting, Setup, Time, UnreadableVersion,
 };
 
 use crate::table::Table;
@@ -29,7 +29,7 @@ fn naming(protocol: Option<u32>, roster: &Value) -> Roster {
 }
 
 /// Results and records, each with its version.
-const OLD_FILES: [(u32, &str, &str); 12] = [
+const OLD_FILES: [(u32, &str, &str); 16] = [
     (3, "protocol-3/clean", "data/result.json"),
     (3, "protocol-3/restart", "data/result.json"),
     (3, "protocol-3/removed", "data/result.json"),
@@ -42,6 +42,10 @@ const OLD_FILES: [(u32, &str, &str); 12] = [
     (4, "saved-by-96d1da74/restart", "data/result.json"),
     (4, "saved-by-96d1da74/void", "data/result.json"),
     (4, "saved-by-96d1da74/abandoned", "data/abandonment.json"),
+    (5, "saved-by-5b4cea25/twelve", "data/result.json"),
+    (5, "saved-by-5b4cea25/removal", "data/result.json"),
+    (5, "saved-by-5b4cea25/void", "data/result.json"),
+    (5, "saved-by-5b4cea25/abandoned", "data/abandonment.json"),
 ];
 
 fn verifies(text: &str, roster: &Roster) -> bool {
@@ -90,7 +94,7 @@ fn an_old_file_verifies_and_is_written_again_as_it_was() {
 /// So the old reader does check every signature and every signed field.
 #[test]
 fn no_digit_of_an_old_file_can_be_changed() {
-    for (_, race, file) in [1, 2, 4, 5, 6, 7, 11].map(|it| OLD_FILES[it]) {
+    for (_, race, file) in [1, 2, 4, 5, 6, 7, 11, 14, 15].map(|it| OLD_FILES[it]) {
         let (text, roster) = old(race, file);
         let roster = naming(None, &roster);
         let mut digits = text.match_indices(|it: char| it.is_ascii_digit()).peekable();
@@ -133,13 +137,24 @@ fn no_start_begins_a_log_of_an_earlier_version() {
     let fourth = (4, serde_json::from_str::<Value>(&text).unwrap(), of_4);
     let ours = (PROTOCOL_VERSION, ours, roster);
     for ((version, file, roster), instead) in
-        [(&ours, ""), (&ours, r#""protocol":4,"#), (&fourth, "")]
+        [(&ours, ""), (&ours, r#""protocol":4,"#), (&ours, r#""protocol":5,"#), (&fourth, "")]
     {
         let text = restated(file.clone(), &format!(r#""protocol":{version},"#), instead);
         let result = RaceResult::from_json(&text).unwrap();
         assert!(result.protocol() < *version);
         assert_eq!(result.verify(&naming(None, roster)), Err(InvalidResult::UnprovedRuling(0)));
     }
+}
+
+#[test]
+fn a_late_proof_of_version_5_convicts_only_as_that() {
+    let (text, roster) = old("saved-by-5b4cea25/late-proof", "proof.json");
+    let proof = LateProof::from_json(&text).unwrap();
+    assert_eq!((proof.protocol(), proof.to_json()), (5, text.clone()));
+    assert_eq!(proof.verify(&naming(Some(5), &roster)).unwrap().len(), 1);
+    assert!(proof.verify(&naming(Some(PROTOCOL_VERSION), &roster)).is_err());
+    let renamed = text.replace(r#""protocol":5"#, &format!(r#""protocol":{PROTOCOL_VERSION}"#));
+    assert!(LateProof::from_json(&renamed).unwrap().verify(&naming(None, &roster)).is_err());
 }
 
 #[test]
@@ -262,7 +277,17 @@ fn a_peer_of_version_3_is_not_heard_but_is_named_and_greeted() {
 /// It greets nobody unasked. Its datagram with a long header is the last but one of its pinned lines.
 #[test]
 fn and_so_is_a_peer_of_version_4() {
-    let old = hex::decode(fixture("protocol-4/wire.txt").lines().nth_back(1).unwrap()).unwrap();
+    assert_is_greeted(fixture("protocol-4/wire.txt").lines().nth_back(1).unwrap());
+}
+
+/// Its datagram with a long header is the last but four.
+#[test]
+fn and_so_is_a_peer_of_version_5() {
+    assert_is_greeted(fixture("protocol-5/wire.txt").lines().nth_back(4).unwrap());
+}
+
+fn assert_is_greeted(datagram: &str) {
+    let old = hex::decode(datagram).unwrap();
     let keys = [0, 1].map(|it| SecretKey::from_seed([it; 32]).public());
     let lives = [Bytes([1; 8]), Bytes([2; 8])];
     let roster = json!({ "race": "pinned", "keys": keys, "first_lives": lives });

@@ -41,7 +41,7 @@ pub enum Grounds {
 
 pub fn step(roll: &Roll, cells: &PerSeat<Option<Cell>>) -> Roll {
     let mut next = roll.clone();
-    next.step(cells, Rules { interval: INTERVAL, window: 600 }, &mut Vec::new());
+    next.step(cells, Rules::new(INTERVAL as u16, 10_000), &mut Vec::new());
     next
 }
 

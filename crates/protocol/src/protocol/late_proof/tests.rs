@@ -1,4 +1,5 @@
 use super::*;
+use crate::PROTOCOL_VERSION;
 use crate::fixture::*;
 
 fn verified(field: &Field, forks: Vec<Proof>, race: &str) -> Result<Seats, InvalidLateProof> {

@@ -48,9 +48,12 @@ impl RaceResult {
 
     /// Where the two logs part, if that is within one round: the height, and who signed on both sides.
     fn fork(&self, other: &Self) -> Option<(u32, Seats)> {
+        if self.protocol() != other.protocol() {
+            return None;
+        }
         if let (Some(ours), Some(theirs)) = (&self.old, &other.old) {
             let fork = skidline_frozen::log::fork(&ours.log, &theirs.log);
-            return fork.filter(|_| ours.version == theirs.version).map(|it| (it.0, it.1.into()));
+            return fork.map(|it| (it.0, it.1.into()));
         }
         let (a, b) =
             self.log.iter().zip(&other.log).find(|(a, b)| a.body.ballot != b.body.ballot)?;

@@ -6,7 +6,7 @@ mod history;
 use super::*;
 use crate::fixture::{seat, seats};
 
-const RULES: Rules = Rules { interval: 120, window: 600 };
+const RULES: Rules = Rules { interval: 120, window: 600, protocol: PROTOCOL_VERSION };
 
 /// A race whose seats go on saying the same until they are told otherwise.
 struct Race {
