@@ -1,6 +1,6 @@
 # R422. A long log keeps a restarted player out
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 Three of eight had stalled now and then for three minutes, which made about 185 rulings. Another seat then restarted, on lines with jitter and 5% loss. It raced after 9 to 14 s in 3 of 3, and after 1.6 s with a short log.
@@ -9,10 +9,10 @@ Three of eight had stalled now and then for three minutes, which made about 185 
 A new process reads the whole log before it is let in, at about 15 rulings a second. By reading, it throws away every entry but the very next, so each loss or overtaking wastes a burst.
 
 ## What was done
-No fix was tried. It could keep a few early entries for each link.
+Each link keeps the 32 nearest rulings that come after the next (`network/early.rs`), and they are checked in their turn. It is the mistake of [R233](R233-a-stick-never-catches-up.md) again. A new process still reads the whole log, as fast as the lines bring it.
 
 ## Tests
-`a_long_log_keeps_no_restarted_seat_out` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+The R422 row of `crates/lab/tests/bugs/table.rs`, and `rulings_may_come_in_any_order` in `crates/sync/src/network/tests/catch_up.rs`.
 
 ## Cost
-None.
+A link holds up to 32 rulings that are not yet checked.

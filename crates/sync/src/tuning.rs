@@ -32,7 +32,7 @@ pub const CLOCK_LEAD: i32 = 60;
 /// The history runs at most this far ahead of the physics, since it keeps every frame between.
 /// After a long fetch it must reach the newest certificate, or no frame stands and the physics never starts.
 pub const MOST_UNPLAYED: i32 = MOST_AHEAD - CLOCK_LEAD;
-/// Inputs further ahead of the decided frame are not stored.
+/// Inputs further ahead of the decided frame are not stored. Both bounds grow by the time that a fetch takes.
 pub const MOST_AHEAD: i32 = 60 * FRAMES_PER_SECOND;
 /// Settled frames keep their rolls this long, to search for forks and to see what a strike undoes.
 pub const ROLLS_KEPT: i32 = 150;
@@ -63,6 +63,8 @@ pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 // Snapshots.
 
+/// The biggest starting state. Seven home lines take minutes to bring it to a player who has dropped out.
+pub const MOST_STATE_BYTES: usize = 64 << 20;
 /// The most pieces asked of one peer and not yet received, and so the most that one is owed.
 pub const PIECES_IN_FLIGHT: usize = 40;
 /// How long a peer waits for more offers of a snapshot, and for the next piece of an outdated one.

@@ -42,12 +42,6 @@ macro_rules! known {
 known! {
     a_date_that_is_set_beside_a_death_costs_no_result, "known issue R423":
         "a-death-and-a-date-that-is-set" => ResultFor(&[1]);
-    #[ignore = "takes many seconds"]
-    a_seat_races_again_after_a_fetch_of_over_a_minute, "known issue R81":
-        "a-fetch-of-over-a-minute" => Races(2, 15);
-    #[ignore = "takes many seconds"]
-    a_long_log_keeps_no_restarted_seat_out, "known issue R422":
-        "a-restart-behind-a-long-log" => BackWithin(1, 420);
     a_quitter_is_last_though_a_liar_calls_it_heard, "known issue W46":
         "a-quitter-and-a-liar-among-five" => Removes(4),
         "a-quitter-and-a-liar-among-four" => Removes(3);
@@ -109,8 +103,6 @@ known! {
     a_liar_whose_word_a_new_process_cannot_match_costs_no_result, "known issue R22":
         "a-restart-beside-a-last-gasp" => ResultFor(&[1]),
         "two-restarts-in-turn-beside-a-black-hole" => ResultFor(&[3]);
-    a_seat_on_a_narrow_line_is_back_in_five_seconds_however_rare_checkpoints_are, "known issue R7":
-        "slow-catch-up-on-a-narrow-line" => Checked;
     a_seat_at_180_ms_that_is_put_out_gets_back_in, "known issue R7":
         "put-out-once-at-180-ms" => Checked;
     no_seat_is_too_far_to_pass_its_probation, "known issue R7":
@@ -164,8 +156,6 @@ known! {
         "a-leave-beside-a-deaf-seat" => ResultFor(&[1]);
     a_winners_leave_in_the_losers_hitch_costs_no_result, "known issue R229":
         "a-leave-in-the-losers-hitch" => ResultFor(&[0]);
-    a_seat_with_a_stick_catches_up, "known issue R233":
-        "a-stick-and-an-outage-on-jitter" => BackWithin(0, 720);
     games_that_all_load_for_twelve_seconds_race_on, "known issue R271":
         "all-games-load-for-twelve-seconds" => ResultFor(&[0]);
     a_leaver_that_goes_deaf_does_not_wait_out_a_finished_race, "known issue R272":
@@ -191,10 +181,6 @@ known! {
         "a-repeating-glitch-in-a-big-state" => Keeps(&[3]);
     the_checker_allows_for_a_second_glitch, "known issue C307":
         "two-repeating-glitches" => Checked;
-    an_upload_that_loses_nothing_keeps_nobody_out, "known issue R327":
-        "a-long-upload" => BackWithin(3, 300);
-    a_longer_route_keeps_nobody_out, "known issue R330":
-        "a-longer-route" => BackWithin(3, 420);
     two_gaps_at_once_freeze_nobody_else, "known issue R331":
         "two-gaps-at-once" => AtMost(Figure::BystanderFreezeMs, 100.0);
     a_far_seat_takes_no_longer_delay_for_its_neighbours, "known issue R8":

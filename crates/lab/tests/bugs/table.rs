@@ -53,6 +53,12 @@ pub const ROWS: &[Row] = &[
     row("R80", "a-sleeper-that-quits-denies-the-result", &[ResultFor(&[0, 1])]),
     row("R80", "a-sleeper-of-eight-quits", &[ResultFor(&[5])]),
     row("R81", "a-fetch-of-forty-seconds", &[Races(2, 15)]),
+    row("R81", "a-fetch-of-over-a-minute", &[Races(2, 15)]).slow(4),
+    row("R422", "a-restart-behind-a-long-log", &[BackWithin(1, 420)]).slow(2),
+    row("R233", "a-stick-and-an-outage-on-jitter", &[BackWithin(0, 600)]),
+    row("R327", "a-long-upload", &[BackWithin(3, 300)]),
+    row("R330", "a-longer-route", &[BackWithin(3, 420)]),
+    row("R7", "slow-catch-up-on-a-narrow-line", &[]),
     row("R232", "a-stick-and-an-outage-at-40-ms", &[BackWithin(0, 300)]),
     // A seat that comes back from behind a full uplink costs no other an input.
     row(

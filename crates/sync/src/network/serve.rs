@@ -127,6 +127,10 @@ impl Network {
         packet: &mut Packet,
     ) {
         let (now, Some(link)) = (self.now.session, self.links.get_mut(to)) else { return };
+        // One that hears nothing from here would have its credit spent before it could use it.
+        if its.transit == [0; 2] && link.round_trip().is_some() {
+            return;
+        }
         // A peer that is about to load a snapshot has no use for what came before it.
         let floor = supply.situation.horizon - (MIN_RUN + 2);
         let is_of_use = |seat| its.need != Need::Snapshot || its.held.of(seat) >= floor;

@@ -1,5 +1,6 @@
 //! The network inside a whole node, which the tests drive through its [`Rig`].
 
+mod catch_up;
 mod found;
 mod receive;
 mod send;
