@@ -15,4 +15,4 @@ Each program had its own list of a race's files.
 `a_proof_that_a_later_one_has_moved_aside_is_handed_in_and_another_races_is_not` in `crates/league/tests/service/handing_in.rs`, and `gathering_takes_a_late_proof_and_keeps_what_was_in_its_way` in `crates/cli/tests/commands/papers.rs`.
 
 ## Cost
-A record has one name for each seat's proof. `fleet run` keeps a second as `NAME.earlier-N`, which `fleet gather` leaves with its host.
+A record has one name for each seat's proof. `fleet run` keeps a second as `NAME.earlier-N`, and `fleet gather` takes that along: `gathering_takes_a_proof_that_a_later_one_has_moved_aside`.

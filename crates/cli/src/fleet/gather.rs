@@ -40,8 +40,11 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
                 [trace_file(seat)].into_iter().chain(saved)
             });
             let found = list_folder(&from).map_err(FileError::about("folder", &from))?;
-            for name in names.filter(|name| found.contains(&from.join(name))) {
-                let (from, to) = (from.join(&name), to.join(&name));
+            let names = Vec::from_iter(names);
+            let is_a_seats =
+                |found: &&str| names.iter().any(|it| found.split(".earlier-").next() == Some(it));
+            for name in found.iter().filter_map(|it| it.file_name()?.to_str()).filter(is_a_seats) {
+                let (from, to) = (from.join(name), to.join(name));
                 if let Some((other, _)) = gathered.insert(to, (from.clone(), roster.clone())) {
                     ensure!(
                         std::fs::read(&other)? == std::fs::read(&from)?,

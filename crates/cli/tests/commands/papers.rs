@@ -127,6 +127,15 @@ fn gathering_takes_a_late_proof_and_keeps_what_was_in_its_way() {
 }
 
 #[test]
+fn gathering_takes_a_proof_that_a_later_one_has_moved_aside() {
+    let (bench, proof) = with_a_late_proof();
+    let (aside, text) = (format!("{proof}.earlier-1"), bench.read(&format!("run/{proof}")));
+    fs::rename(bench.path(&format!("run/{proof}")), bench.path(&format!("run/{aside}"))).unwrap();
+    bench.start("fleet gather run --scenario race.toml --out all").finish();
+    assert_eq!(bench.read(&format!("all/{aside}")), text);
+}
+
+#[test]
 fn a_report_replaces_only_a_report() {
     let bench = simulated(3, "");
     bench.ok("keygen a.key");
