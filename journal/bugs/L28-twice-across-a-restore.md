@@ -12,9 +12,10 @@ Nonces and tickets go back with the database. A player whose call was lost on it
 ## Fix
 A restore stops every copy. So a copy refuses as `stale` a request that was signed before its start, and the client signs it anew.
 So it does from when it meets [another server of the database](L460-a-short-rewind.md), which `lagging_replica` in `tools/league/cases.py` tests.
+And from when it finds that a note of uptime has gone, as after a snapshot of a machine's memory: `a_copy_that_sees_its_database_go_back_takes_no_request_from_before`. That counts as an outage too.
 
 ## What is left
-A request can still be made again within its 30 s if the database goes back with no start of its server, as with a snapshot of a machine's memory, or if it was signed by a clock that is ahead.
+A request can still be made again within its 30 s in the second before a copy looks at the note, at a copy that looks only after another has written a new one, or if it was signed by a clock that is ahead.
 A copy could remember its own nonces, but the request can go to another, and they share nothing but the database.
 
 A life that asks again is called again, since the database is just as if it had never asked. That gives no wrong answer. A process takes one call, and a race's signatures are good in no other.

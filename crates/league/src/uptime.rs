@@ -58,7 +58,20 @@ impl Door {
 
 /// Notes that the league is up, if requests come by this copy's `door`.
 pub async fn note(database: &Database, door: &Door, hearing_ms: i64) -> Result<Uptime> {
+    let before = database.servers.up_at();
     let last = the_row(database.connect().await?.select(LAST_NOTE, []).await?)?;
+    database.servers.handle_note(before, last.up_at);
+    let noted = note_after(last, database, door, hearing_ms).await?;
+    database.servers.handle_note(0, noted.up_at);
+    Ok(noted)
+}
+
+async fn note_after(
+    last: Uptime,
+    database: &Database,
+    door: &Door,
+    hearing_ms: i64,
+) -> Result<Uptime> {
     let (Some(opened), now) = (door.open_since(), unix_ms()) else { return Ok(last) };
     let date = |it: Instant| now - it.elapsed().as_millis() as i64;
     let times = [now, date(opened), database.servers.last_changed().map_or(0, date)];

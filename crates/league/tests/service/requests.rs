@@ -77,6 +77,29 @@ async fn a_request_from_before_a_copy_was_started_must_be_signed_anew() {
     assert_eq!(answer, (401, "stale".into()));
 }
 
+/// As when the database's machine goes back to a snapshot, with its memory.
+#[tokio::test]
+async fn a_copy_that_sees_its_database_go_back_takes_no_request_from_before() {
+    let (field, leave) = (Field::open("").await, "DELETE /v1/queue");
+    // However slow this machine is, the request is sent while it is fresh.
+    loop {
+        let began = unix_ms();
+        let old = Credentials::sign(&fresh_key(), &field.copies[0].league(), began, leave, b"");
+        field.until_found(&format!("SELECT id FROM league WHERE up_at > {began}")).await;
+        let rewind = format!(
+            "UPDATE league SET up_at = {began} WHERE down_until <= {began}; SELECT id FROM league WHERE down_until > {began}"
+        );
+        field.until_found(&rewind).await;
+        let mut words = Vec::new();
+        for url in &field.urls {
+            words.push(send(url, leave, ("authorization", &old.to_string()), b"").await.1);
+        }
+        if unix_ms() - began < 25_000 {
+            return assert!(words.contains(&"stale".into()), "{words:?}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_client_that_floods_is_turned_away_and_its_neighbour_is_not() {
     let field = Field::open("--rate 3 --behind-proxy").await;
