@@ -73,7 +73,8 @@ pub struct Follower<G: Game> {
     screening: Option<Screening<G>>,
     /// A screening that has strayed stays on the screen until there is another.
     has_strayed: bool,
-    /// In this visit: whether a state has been offered, and the snapshot that is on its way.
+    /// In this visit: the frame that it asked with, whether a state has been offered, and the snapshot that is on its way.
+    asked_after: Option<Frame>,
     was_offered: bool,
     pieces: Option<Pieces>,
     /// How many of the log's decisions the game has been told of.
@@ -106,6 +107,7 @@ impl<G: Game> Follower<G> {
             game: None,
             screening: None,
             has_strayed: false,
+            asked_after: None,
             was_offered: false,
             pieces: None,
             announced: 0,
@@ -151,8 +153,8 @@ impl<G: Game> Follower<G> {
 
     /// Begins with another feed, and says what to ask of it.
     pub fn handle_visit(&mut self, feeds: bool) -> Ask {
-        (self.was_offered, self.pieces) = (false, None);
         let (race, after) = (prefix(&self.race.0), self.sound().map(Screening::has_up_to));
+        (self.asked_after, self.was_offered, self.pieces) = (after, false, None);
         Ask { pass: Pass::default(), race, after, feeds, have: 0, gaps: Vec::new() }
     }
 
@@ -294,7 +296,8 @@ impl<G: Game> Follower<G> {
         tape: &mut Tape,
     ) -> Result<(), Lie> {
         let frame = certificate.as_ref().map(|certificate| certificate.body.frame);
-        let leads_back = self.sound().is_some_and(|own| Some(own.has_up_to()) >= frame);
+        // This feed's rulings may have decided more since, which it can't know.
+        let leads_back = self.asked_after.is_some() && self.asked_after >= frame;
         let is_first = !std::mem::replace(&mut self.was_offered, true);
         let race =
             self.rulings.as_ref().zip(self.game.as_mut()).filter(|_| is_first && !leads_back);

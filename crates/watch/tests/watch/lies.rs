@@ -314,6 +314,31 @@ fn a_late_certificate_buys_a_racer_no_more_false_frames() {
     assert_eq!(fan.news[1], News::Strayed(Frame(480)));
 }
 
+/// The liar brings every input, so the honest feed's log alone decides more than its snapshot has.
+#[test]
+fn a_feed_that_hides_a_ruling_gets_no_honest_one_called_a_liar() {
+    let pause = |at, seat, lasts| {
+        format!("[[fault]]\nat_s = {at}\nkind = 'pause'\nseats = [{seat}]\nfor_s = {lasts}\n")
+    };
+    let (plan, mut stream) = (plan(4, 36, &(pause(2.5, 3, 2.2) + &pause(3.7, 2, 4.0))), Vec::new());
+    let mut stadium = Stadium::new(&plan);
+    stadium.admit(at(0.0), [LIAR], &Options::default());
+    let (mut liar, mut hides) = (Liar::new(&plan, stadium.port(LIAR)), false);
+    stadium.run(|_, _| {
+        liar.tick(&mut |item, _| {
+            hides |= matches!(&item, Item::Ruling(it) if matches!(it.body.ballot.value(), Some(Ruling::Resume { .. })));
+            if !(hides && matches!(item, Item::Ruling(_) | Item::Result(_))) {
+                stream.extend(item.to_bytes());
+            }
+            item.to_bytes()
+        });
+    });
+    assert!(hides);
+    let mut pieces = stream.chunks(8000);
+    let (fan, _) = watch_with(&plan, 20.0, |_, _| pieces.next().unwrap_or_default().into());
+    assert_eq!(fan.news[1..], [News::Left(address(LIAR)), News::Fed(address(HONEST))]);
+}
+
 #[test]
 fn a_racer_who_signs_another_race_for_a_spectator_is_found_out_at_the_next_certificate() {
     let (mut fan, record) = watch_with(&race(), 0.0, with_other_inputs);
