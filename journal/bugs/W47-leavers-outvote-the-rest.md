@@ -1,18 +1,18 @@
-# W47. Liars who leave together can remove an honest seat
+# W47. Liars who left together could remove an honest seat
 
-**State:** open. **Found by:** a review.
+**State:** fixed. **Found by:** a review.
 
 ## How it showed
-On the roll alone, three of seven leave in one frame, and say in it that a suspended seat has expired. It is removed, and ranked below them. No whole race has shown it.
+On the roll alone, three of seven left in one frame, and said in it that a suspended seat had expired. It was removed, and ranked below them. No whole race has shown it.
 
 ## Cause
-A step removes leavers first, and then holds their marks to the quorum of those who remain.
+A step removed leavers first, and then held their marks to the quorum of those who remained.
 
-## What was done
-[The unreleased work](../unreleased.md) counts whoever played the frame as a member there. That changes the roll, so it waits for version 6.
+## Fix
+Whoever played the frame counts as a member when windows are timed (`protocol/roll.rs::time_windows`). The other parts of a step read no leaver's mark against anyone. Replays of version 5 keep the old count.
 
 ## Tests
-`liars_who_leave_remove_nobody_with_their_last_marks` in `crates/protocol/src/protocol/roll/tests.rs` is expected to fail.
+`liars_who_leave_remove_nobody_with_their_last_marks` and `a_replay_of_version_5_times_windows_as_that_did` in `crates/protocol/src/protocol/roll/tests.rs`, and the model's mutant `leavers_outvote_the_rest`.
 
 ## Cost
-None.
+[Version 6](../version-6.md).

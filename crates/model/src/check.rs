@@ -13,6 +13,7 @@ mod timed;
 mod turn;
 mod vote;
 mod walk;
+mod window;
 mod world;
 
 use std::collections::BTreeSet;
@@ -29,6 +30,7 @@ pub use timed::{Field, agree, decide, declare, impose, race};
 pub use turn::turn;
 pub use vote::Vote;
 pub use walk::walk;
+pub use window::out_at_the_finish;
 
 /// Threads for one check. Tests run several checks at once.
 const THREADS: usize = 4;

@@ -8,7 +8,8 @@
 //!
 //! The rest have clocks, and a [`check::Field`] with any minority of liars. [`check::agree`] and
 //! [`check::decide`] sample one ruling, and [`check::race`] a stretch of a race.
-//! [`check::impose`] and [`check::declare`] sample what liars can do with the extra delay.
+//! [`check::impose`] and [`check::declare`] sample what liars can do with the extra delay, and
+//! [`check::out_at_the_finish`] what they can do with the window of a seat that is out.
 
 pub mod check;
 

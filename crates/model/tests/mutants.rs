@@ -24,8 +24,8 @@ mod code {
 }
 
 use check::{
-    Case, Claim, Design, Drops, Field, Findings, Vote, agree, decide, declare, impose, race,
-    release, search, silence, turn, walk,
+    Case, Claim, Design, Drops, Field, Findings, Vote, agree, decide, declare, impose,
+    out_at_the_finish, race, release, search, silence, turn, walk,
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -161,6 +161,14 @@ mutants! {
     own_word breaks OneRoll in struck_juror;
     strike_unnoticed breaks OneRoll in struck_juror;
     no_resumption breaks NoDeadlock in |claim| walk(Case::wild(3).only(claim), 0..100);
+
+    marks_from_before_the_finish breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
+    the_window_runs_from_the_finish breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
+    a_quitter_votes breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
+    a_quorum_must_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(5, 0..5000);
+    a_majority_must_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
+    a_minority_may_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
+    leavers_outvote_the_rest breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(5, 0..5000);
 
     reach_without_delay breaks HadCounts in |claim| walk(Case::wild(3).with_extra_delays().only(claim), 0..3000);
     one_juror_makes_a_gap breaks NoDelayImposed in a_good_line(8, 1);

@@ -169,16 +169,18 @@ class Roll:
                 self.suspend(seat, frame, frame)
 
     def time_windows(self, frame, marks):
-        quorum = self.quorum
+        members = len(self.members | marks.keys())
+        quorum, minority = QUORUM[max(1, members)], (members - 1) // 2
+        enough = min(quorum, max(len(marks) - (minority - 1), minority + 1))
         blank = {seat for seat in self.active & marks.keys() if self.places[seat].counted < self.places[seat].since}
         for seat in sorted(self.members):
             place, deaf = self.places[seat], {by for by, mark in marks.items() if mark["unheard"] >> seat & 1}
-            if len(deaf) >= quorum:
+            if len(deaf) >= enough:
                 place.unheard += 1
-            elif len(deaf | blank) < quorum:
+            elif len(deaf | blank) < enough:
                 place.unheard = 0
             against = {by for by, mark in marks.items() if mark["expired"] >> seat & 1}
-            if place.term is None and (len(against & deaf) >= quorum or place.unheard > WINDOW_WITH_TRANSIT):
+            if place.term is None and (len(against & deaf) >= enough or place.unheard > WINDOW_WITH_TRANSIT):
                 self.remove(seat, frame, "timed_out")
             elif place.term is None and len(against - deaf) >= quorum:
                 self.remove(seat, frame, "divergent")

@@ -38,6 +38,8 @@ pub enum Claim {
     RulingsStand,
     /// No strike undoes a certificate that a timely seat has believed.
     CertificatesStand,
+    /// A seat that is out at the last frame is removed if its player has quit, and only then.
+    OnlyTheQuitterIsLast,
     /// Once the liar is silent and all else is delivered, the race goes on for everyone.
     NoDeadlock,
     /// No minority can make a seat on a good line take an extra delay, beyond a loner's for its true distance, or put it on probation.

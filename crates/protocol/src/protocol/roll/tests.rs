@@ -421,11 +421,27 @@ fn marks_that_vouched_for_a_seat_before_its_strike_do_not_bring_it_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W47")]
 fn liars_who_leave_remove_nobody_with_their_last_marks() {
     let mut race = Race { roll: Roll::new(seats("0123456"), seats("012345")), ..Race::full() };
     let accuse = |mark: &mut Mark| (mark.expired, mark.unheard) = (seats("6"), seats("6"));
     race.run_to(0).say("012", accuse).leave("012");
     assert_eq!(race.roll.members().without(seat(6)), seats("345"));
-    assert!(race.roll.members().contains(seat(6)), "known issue W47");
+    assert!(race.roll.members().contains(seat(6)));
+}
+
+#[test]
+fn a_replay_of_version_5_times_windows_as_that_did() {
+    let is_kept = |protocol, all, accusers, leavers| {
+        let (all, rules) = (seats(all), Rules { protocol, ..RULES });
+        let mut race = Race { roll: Roll::new(all, all.without(seat(0))), ..Race::full() };
+        race.say(accusers, |mark| (mark.expired, mark.unheard) = (seats("0"), seats("0")));
+        race.say(leavers, stance(Stance::Leaving));
+        for _ in 0..=MOST_DROPS {
+            let cells = PerSeat::from_fn(|it| race.roll.term(it).map(|_| race.cells[it]));
+            race.roll.step(&cells, rules, &mut race.decisions);
+        }
+        race.roll.members().contains(seat(0))
+    };
+    assert_eq!([5, 6].map(|it| is_kept(it, "01234", "123", "")), [true, false]);
+    assert_eq!([5, 6].map(|it| is_kept(it, "0123456", "123", "123")), [false, true]);
 }
