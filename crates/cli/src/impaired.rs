@@ -94,6 +94,10 @@ impl Holder {
 impl Transport for Holder {
     type Source = SocketAddr;
 
+    fn introduce(&mut self, roster: &skidline_sync::Roster) {
+        self.udp.introduce(roster);
+    }
+
     fn send(&mut self, to: Seat, datagram: &[u8]) {
         self.udp.send(to, datagram);
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use skidline_sync::{Seat, Time, Wake};
+use skidline_sync::{Roster, Seat, Time, Wake};
 
 /// The `tracing` target of warnings that name a cause which the race can't see, such as a relay that throttles.
 /// They are rare and in plain words, so a game may show them as they are.
@@ -30,6 +30,9 @@ pub trait Transport {
     /// Where a datagram came from, such as a socket address.
     type Source: Copy;
 
+    /// Says which race it carries, before any other call. A wrapper round [`Udp`](crate::Udp) passes this on.
+    fn introduce(&mut self, _roster: &Roster) {}
+
     /// Queues a datagram.
     fn send(&mut self, to: Seat, datagram: &[u8]);
 
@@ -39,7 +42,8 @@ pub trait Transport {
     /// Hands one small batch of datagrams to `deliver`, and says whether more may be waiting.
     fn receive(&mut self, deliver: impl FnMut(Arrival<Self::Source>)) -> io::Result<bool>;
 
-    /// The newest authentic datagram of `seat` came from `source`: send there from now on.
+    /// The newest authentic datagram of `seat` seems to come from `source`. A cheater can forge that, so send there
+    /// only once the seat is known to receive there.
     fn follow(&mut self, seat: Seat, source: Self::Source);
 
     /// Tells `locate` the address of each seat, and also sends to any other that it gives, until the

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use skidline_net::{Route, Transport, Udp, now};
-use skidline_sync::{PerSeat, Seat, Time, Wake};
+use skidline_sync::{Bytes, PerSeat, Roster, Seat, SecretKey, Time, Wake};
 
 fn seat(index: usize) -> Seat {
     Seat::new(index).unwrap()
@@ -34,6 +34,17 @@ fn receive(udp: &mut Udp, count: usize) -> Vec<(Vec<u8>, Time, SocketAddr)> {
             .unwrap();
     }
     got
+}
+
+/// Waits for a datagram, and takes in all that have come. They must be probes or their answers.
+fn take_probes(udp: &mut Udp) {
+    udp.wait(Wake { at: now() + Duration::from_secs(20), on_datagram: true }).unwrap();
+    while udp.receive(|it| panic!("{:?} is no probe", it.bytes)).unwrap() {}
+}
+
+fn roster(race: &str) -> Roster {
+    let keys = [0, 1, 2].map(|it| SecretKey::from_seed([it; 32]).public());
+    Roster::new(race, &keys, &[Bytes::default(); 3]).unwrap()
 }
 
 #[test]
@@ -70,8 +81,12 @@ fn a_seat_is_followed_unless_pinned() {
     let (mut sender, _) = udp(&[Route::Roaming(old), Route::Pinned(old), Route::Unknown]);
     for to in 0..3 {
         sender.follow(seat(to), new);
-        send(&mut sender, to, &[to as u8]);
+        if to != 1 {
+            take_probes(&mut second);
+            take_probes(&mut sender);
+        }
     }
+    (0..3).for_each(|to| send(&mut sender, to, &[to as u8]));
     assert_eq!(receive(&mut first, 1)[0].0, [1]);
     let mut followed: Vec<_> = receive(&mut second, 2).iter().map(|got| got.0[0]).collect();
     followed.sort();
@@ -128,13 +143,40 @@ fn a_socket_that_fails_at_every_read_lets_its_peer_sleep() {
 
 /// A rival's datagram is authentic whatever source it is given on the way out.
 #[test]
-#[should_panic = "known issue D308"]
 fn a_seat_is_not_followed_to_an_address_that_has_never_answered() {
     let ((mut rival, home), (mut victim, forged)) = (udp(&[]), udp(&[]));
     let (mut sender, _) = udp(&[Route::Roaming(home), Route::Pinned(forged)]);
     sender.follow(seat(0), forged);
     send(&mut sender, 0, b"race");
     send(&mut sender, 1, b"last");
-    assert!(receive(&mut victim, 1)[0].0 != b"race", "known issue D308");
+    assert_eq!(receive(&mut victim, 1)[0].0, b"last");
     assert_eq!(receive(&mut rival, 1)[0].0, b"race");
+}
+
+/// Whether seat 0's datagrams go to a peer of `race` that sends to `its_rival`, once `claim` has put seat 0 there.
+fn is_aimed(claim: fn(&mut Udp, SocketAddr), race: &str, its_rival: usize) -> bool {
+    let (mut target, address) = udp(&[]);
+    let (mut sender, home) = udp(&[Route::Unknown, Route::Pinned(address)]);
+    let (mut marker, _) = udp(&[Route::Pinned(home)]);
+    sender.introduce(&roster("ours"));
+    target.introduce(&roster(race));
+    send(&mut target, its_rival, b"");
+    claim(&mut sender, address);
+    take_probes(&mut target);
+    send(&mut marker, 0, b"after any answer");
+    receive(&mut sender, 1);
+    send(&mut sender, 0, b"race");
+    send(&mut sender, 1, b"last");
+    receive(&mut target, 1)[0].0 == b"race"
+}
+
+#[test]
+fn no_other_seat_and_no_peer_of_another_race_answers_for_a_seat() {
+    let source: fn(&mut Udp, SocketAddr) = |udp, at| udp.follow(seat(0), at);
+    let lead: fn(&mut Udp, SocketAddr) =
+        |udp, at| udp.relocate(|it, _| (it == seat(0)).then_some(at));
+    for claim in [source, lead] {
+        assert!(is_aimed(claim, "ours", 2));
+        assert!(!is_aimed(claim, "ours", 0) && !is_aimed(claim, "another", 2));
+    }
 }

@@ -51,6 +51,10 @@ fn watch(mut log: FaultLog) -> io::Result<Receiver<Vec<FaultLine>>> {
 impl Transport for Line {
     type Source = SocketAddr;
 
+    fn introduce(&mut self, roster: &skidline_sync::Roster) {
+        self.holder.introduce(roster);
+    }
+
     fn send(&mut self, to: Seat, datagram: &[u8]) {
         self.stamper.stamp(Lane::Uplink, to, datagram, |envelope| self.holder.send(to, envelope));
     }
