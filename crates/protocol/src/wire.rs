@@ -14,7 +14,7 @@ pub use crate::protocol::mark::{Cell, Deadlines, Mark, Stance, Term, Terms};
 pub use crate::protocol::message::Message;
 pub use crate::protocol::packet::{
     Header, Held, LONGEST_PART, Legacy, LinkKey, Need, Packet, Part, Parts, Redundancy, Relays,
-    Report, STAMP_US, claimed_sender,
+    Report, STAMP_US, Sheet, claimed_sender,
 };
 pub use crate::protocol::presence::Presence;
 pub use crate::protocol::proof::Proof;

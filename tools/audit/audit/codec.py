@@ -234,6 +234,7 @@ PART = enum(
     trail=row(FRAME, vec(raw(2))),
     prints=row(FRAME, vec(row(SEAT, U8, vec(raw(2))))),
     sequel=struct(rest=CLAIM, frames=U8, unknown=U8),
+    sheet=struct(seat=SEAT, term=U8, first=FRAME, prints=vec(struct(value=raw(2), frames=U8))),
 )
 SETUP = row(U32, U8, U8, U16, U64, TEXT, HASH)
 

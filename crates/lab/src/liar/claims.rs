@@ -86,7 +86,7 @@ pub(super) fn stream_of(part: &Part) -> Option<Seat> {
 
 /// Whether `part` is a step of the search for forks.
 pub(super) fn is_search(part: &Part) -> bool {
-    matches!(part, Part::Digest(..) | Part::Trail(..) | Part::Prints(..))
+    matches!(part, Part::Digest(..) | Part::Trail(..) | Part::Prints(..) | Part::Sheet(_))
 }
 
 /// The last frame of the stream of `seat` that a letter carries.

@@ -16,7 +16,7 @@ use crate::protocol::log::Entry;
 use crate::protocol::mark::{Term, Terms};
 use crate::protocol::message::Message;
 use crate::protocol::ruling::Height;
-use crate::protocol::run::{Claim, Sequel};
+use crate::protocol::run::{Claim, Sequel, Span};
 use crate::protocol::signing::{SigningContext, encode};
 use crate::protocol::snapshot::{PIECE, PieceId};
 use crate::{Bytes, Frame, Hash, PROTOCOL_VERSION, PerSeat, Seat, Seats, SecretKey};
@@ -104,6 +104,17 @@ pub enum Part {
     /// The prints of the cells that the sender holds of some streams, from a frame on.
     Prints(Frame, Vec<StreamPrints>),
     Sequel(Sequel),
+    Sheet(Sheet),
+}
+
+/// The prints of some cells in a row that the sender holds, and that no digest of its covers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sheet {
+    pub seat: Seat,
+    pub term: Term,
+    pub first: Frame,
+    /// Oldest first.
+    pub prints: Vec<Span<Print>>,
 }
 
 /// Stands for a digest or a cell on one link. It is keyed, so no third seat can make two alike.

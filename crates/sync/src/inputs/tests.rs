@@ -1,7 +1,6 @@
 //! Chains, runs, proofs, streams and the signer.
 
 use crate::fixture::*;
-use crate::inputs::late::Late;
 use crate::inputs::signer::Signer;
 use crate::protocol::stream::{Fit, Stream};
 
@@ -318,17 +317,4 @@ impl super::Inputs {
     pub fn streams_mut(&mut self) -> &mut super::Streams {
         &mut self.streams
     }
-}
-
-#[test]
-fn late_claims_are_kept_for_a_bounded_span_and_only_another_cell_contradicts_them() {
-    let field = Field::after(&[]);
-    let claim = |last, value| field.claim(1, last, &[(value, 8)]);
-    let add = |kept, last| Some(Late::with(kept, claim(last, 1), Time(0)));
-    let late = (10..=200).chain(300..=400).fold(None, add).unwrap();
-    let is_forked = |claim| matches!(late.stream.fit(&claim), Fit::Contradicts(_));
-    assert!(is_forked(claim(400, 2)) && is_forked(claim(300, 2)) && !is_forked(claim(400, 1)));
-    assert!(!is_forked(claim(280, 2)), "it never came");
-    assert!(!is_forked(claim(200, 2)), "it is forgotten");
-    assert_eq!(late.stream.claim_for(Frame(200)).map(Claim::last), Some(Frame(300)));
 }

@@ -166,6 +166,12 @@ fn parts(context: &mut SigningContext) -> Vec<Part> {
         Part::Skipped,
         Part::Trail(frame, vec![print]),
         Part::Prints(frame, vec![(seat(3), 4, vec![print])]),
+        Part::Sheet(Sheet {
+            seat: seat(3),
+            term: 4,
+            first: frame,
+            prints: vec![Span { value: print, frames: 5 }],
+        }),
         Part::Sequel(Sequel::new(claim.clone(), 5, &claim.cell(frame - 5).unwrap())),
     ];
     use Redundancy::*;
@@ -235,7 +241,7 @@ fn nothing_that_is_sent_or_signed_changes_within_a_version() {
     pinned.lines().zip(now.lines()).for_each(|(then, now)| assert_eq!(then, now, "{advice}"));
     assert_eq!(pinned.len(), now.len(), "{advice}");
     // Nor is there a new kind of part, message or ruling.
-    for tags in [&[17][..], &[4, 10], &[4, 4, 0, 0, 0, 0, 6]] {
+    for tags in [&[18][..], &[4, 10], &[4, 4, 0, 0, 0, 0, 6]] {
         assert!(Part::unpack(&[tags, &[0; 1000]].concat()).is_none(), "{advice}");
     }
 }
