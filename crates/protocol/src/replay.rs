@@ -17,6 +17,7 @@ use skidline_frozen::{self as frozen, Version};
 
 use crate::base::game::saved;
 use crate::protocol::log::Log;
+use crate::protocol::proof::Proof;
 use crate::protocol::roll::Rules;
 use crate::protocol::ruling::Ruling;
 use crate::protocol::run::Claim;
@@ -133,6 +134,8 @@ impl Header {
 enum Line<H = Header, C = Claim> {
     Race(H),
     Claim(C),
+    /// Only the next process reads it.
+    Proof(Box<Proof>),
 }
 
 /// The lines of a file, with the headers and claims of its version.
@@ -140,11 +143,12 @@ enum Line<H = Header, C = Claim> {
 struct Lines<H = Header, C = Claim> {
     headers: Vec<H>,
     claims: Vec<C>,
+    proofs: Vec<Proof>,
 }
 
 impl<H, C> Default for Lines<H, C> {
     fn default() -> Self {
-        Lines { headers: Vec::new(), claims: Vec::new() }
+        Lines { headers: Vec::new(), claims: Vec::new(), proofs: Vec::new() }
     }
 }
 
@@ -160,11 +164,12 @@ impl<H: DeserializeOwned, C: DeserializeOwned> Lines<H, C> {
                     torn = Some(malformed("it is cut short".into()))
                 }
                 (Err(error), _) => return Err(malformed(error.to_string())),
-                (Ok(Line::Claim(_)), Some(torn)) => return Err(torn),
-                (Ok(Line::Claim(_)), _) if lines.headers.is_empty() => {
+                (Ok(_), Some(torn)) => return Err(torn),
+                (Ok(_), _) if lines.headers.is_empty() => {
                     return Err(malformed("it does not say which race it is of".into()));
                 }
                 (Ok(Line::Claim(claim)), None) => lines.claims.push(claim),
+                (Ok(Line::Proof(proof)), None) => lines.proofs.push(*proof),
             }
         }
         Ok(lines)
@@ -208,6 +213,14 @@ impl Replay {
             Reader::Frozen(_) => Ok(Replay { old: Lines::parse(file)?, ..Replay::default() }),
         };
         reader(file).map_err(Problem::Version).and_then(read).map_err(MalformedReplay)
+    }
+
+    /// What its writer may have been the only one to hold, unchecked: its last claims, and then both halves of each proof.
+    #[doc(hidden)]
+    pub fn last_claims(&self, most: usize) -> Vec<Claim> {
+        let Lines { claims, proofs, .. } = &self.live;
+        let halves = proofs.iter().flat_map(|Proof::Inputs(one, other)| [one, other]);
+        claims[claims.len().saturating_sub(most)..].iter().chain(halves).cloned().collect()
     }
 
     /// Whether both begin in the same race, so that one may be appended to the other.

@@ -130,9 +130,7 @@ known! {
         "thin-far-uplinks" => Checked;
     a_quorum_that_is_linked_through_a_full_uplink_gets_a_result, "known issue R10":
         "quorum-behind-a-full-relay" => ResultFor(&[0]);
-    every_fork_of_a_seat_that_is_out_voids_the_race, "known issue W27":
-        "fork-shown-to-one-who-is-out" => VoidIfForked(7),
-        "fork-that-is-never-the-newest" => VoidIfForked(3),
+    a_fork_in_datagrams_that_are_too_old_to_read_voids_the_race, "known issue W27":
         "fork-that-is-overtaken" => VoidIfForked(3);
     a_removal_completes_no_complaints_of_a_stall_that_is_over, "known issue R31":
         "fresh-complaints-and-a-smaller-quorum" => Checked;

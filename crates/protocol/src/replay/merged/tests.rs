@@ -7,7 +7,7 @@ fn many_files_make_no_more_sides_than_there_are_and_no_copy_of_the_race() {
     let field = Field::after(&[]);
     let file = |value| {
         let claims = vec![field.claim(0, 20, &[(7, 8)]), field.claim(1, 20, &[(value, 8)])];
-        Replay { live: Lines { headers: Vec::new(), claims }, ..Replay::default() }
+        Replay { live: Lines { claims, ..Lines::default() }, ..Replay::default() }
     };
     let files = [vec![file(1); 300], vec![file(2); 300]].concat();
     let merged = MergedCells::merge(&files, field.log.lineup(), &field.context).unwrap();
