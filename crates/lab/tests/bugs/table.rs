@@ -235,6 +235,7 @@ pub const ROWS: &[Row] = &[
     row("W27", "fork-shown-to-one-who-is-out", &[VoidIfForked(7)]),
     row("W27", "fork-that-is-never-the-newest", &[VoidIfForked(3)]),
     row("W27", "fork-that-is-overtaken-at-once", &[VoidIfForked(3)]),
+    row("W620", "a-quitter-is-resumed-in-the-last-frame", &[Last(0)]),
     row("W621", "the-only-witness-crashes", &[Void]),
     row("W46", "a-quitter-wins-beside-a-liar", &[Removes(4)]),
     row("W46", "a-quitter-and-a-liar-among-five", &[Removes(4), Last(4)]),

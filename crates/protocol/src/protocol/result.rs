@@ -146,7 +146,9 @@ pub fn left_from(
 ) -> Option<Frame> {
     let (left, own) = (roll.left(seat)?, Vec::from_iter(decisions.filter(|it| it.seat == seat)));
     let is_return = |it: &Decision| (it.change, it.frame + 1) == (Change::Readmit, left);
-    Some(own.windows(2).find(|pair| is_return(&pair[1])).map_or(left, |pair| pair[0].frame))
+    // Version 5 knew only of a return whose very first input said so.
+    let put_out = own.windows(2).find(|pair| is_return(&pair[1])).map(|pair| pair[0].frame);
+    Some(put_out.into_iter().chain(roll.idle_since(seat)).fold(left, Frame::min))
 }
 
 /// The place of `seat`, if it `crossed` the line before it left and before it was `gone`.
@@ -184,7 +186,13 @@ pub fn final_ranking(
     let unfinished =
         |seat| finished_at(seat).is_none_or(|at| Some(at) >= left_from(seat, roll, log.recorded()));
     // A leaver that is needed races on, and gains nothing by that.
-    let gave_up = |seat| roll.left(seat).is_some_and(|it| it <= roll.frame() && unfinished(seat));
+    let gave_up = |seat| {
+        let went = match log.protocol() {
+            ..=5 => roll.left(seat),
+            _ => left_from(seat, roll, log.recorded()),
+        };
+        went.is_some_and(|it| it <= roll.frame() && unfinished(seat))
+    };
     let last = lineup.last_places();
     let mut rest = Vec::from_iter(by_game.iter().copied().filter(|seat| !last.contains(seat)));
     rest.sort_by_key(|&seat| gave_up(seat));

@@ -287,3 +287,38 @@ fn the_ranking_keeps_a_finishers_place_whatever_the_game_says() {
     assert_eq!(places([0, 2, 1, 3], "1"), [1, 2, 2, 4]);
     assert_eq!(places([0, 2, 1, 3], "123"), [1, 3, 1, 4]);
 }
+
+#[test]
+fn a_quitter_that_is_resumed_is_last_whenever_its_first_input_counts() {
+    use crate::protocol::mark::{Cell, Mark, Stance, Terms};
+    use crate::protocol::roll::{Amendment, Rules};
+    // It is out from frame 10, crosses the line in 15, and is resumed in 20.
+    let winner = |cells: &[Option<Stance>]| {
+        let (mut roll, mut made) = (Roll::new(Seats::USUAL, Seats::USUAL), Vec::new());
+        let mut own = cells.iter();
+        while roll.frame() < Frame(19) + cells.len() as i32 {
+            match roll.frame().0 {
+                9 => roll.amend(Amendment::Strike(seats("0")), &mut made),
+                19 => {
+                    roll.amend(Amendment::Strike(seats("567")), &mut made);
+                    roll.amend(Amendment::Resume(Terms::from(vec![(seat(0), 0)])), &mut made);
+                }
+                _ => {}
+            }
+            let mut counting = PerSeat::from_fn(|it| roll.term(it).map(|_| Cell::BLANK));
+            let stance = counting[seat(0)].and_then(|_| *own.next()?);
+            counting[seat(0)] =
+                stance.map(|stance| Cell { value: 0, mark: Mark { stance, ..Mark::default() } });
+            roll.step(&counting, Rules::new(120, 10_000), &mut made);
+        }
+        let (by_game, log) = (Vec::from_iter(Seats::USUAL), Field::after(&[]).log);
+        let crossed = |it| (it == seat(0)).then_some(Frame(15));
+        final_ranking((&by_game, &Details::default()), (&log, &roll), crossed).0[0].index()
+    };
+    let (late, racing, leaving) = (None, Some(Stance::Racing), Some(Stance::Leaving));
+    assert_eq!([&[leaving][..], &[leaving; 2], &[late, leaving, leaving]].map(winner), [1; 3]);
+    assert_eq!(
+        [&[racing][..], &[racing, leaving], &[late, racing, leaving, leaving]].map(winner),
+        [0; 3]
+    );
+}
