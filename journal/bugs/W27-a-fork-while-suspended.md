@@ -25,8 +25,8 @@ A new part, in version 6. For each seat that is out and sending, two sheets a se
 A late seat costs up to one signature check a frame, as a racing one does, and 15 s of its claims in memory.
 
 ## What failed
-The first fix needed no new wire: every 8 beats each racer showed the next its newest claim of each suspended seat. That was a sample. It found none of 20 forks in a claim that was replaced at once, that only a seat which was out saw,
-or that newer inputs followed at once. To show the claim to every member found no more, and cost 14 kbit/s.
+The first fix needed no new wire: every 8 beats each racer showed the next its newest claim of each suspended seat. That was a sample. It found none of 20 forks in a claim that was replaced at once, or that only a seat which was out saw,
+and missed 2 of 10 that newer inputs followed at once. To show the claim to every member found no more, and cost 14 kbit/s.
 
 To put those streams into the digest can't work: each peer skips other frames of them. To pass on every claim would cost 200 kbit/s with three sticks out.
 

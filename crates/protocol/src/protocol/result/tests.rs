@@ -306,9 +306,10 @@ fn a_quitter_that_is_resumed_is_last_whenever_its_first_input_counts() {
                 _ => {}
             }
             let mut counting = PerSeat::from_fn(|it| roll.term(it).map(|_| Cell::BLANK));
-            let stance = counting[seat(0)].and_then(|_| *own.next()?);
-            counting[seat(0)] =
-                stance.map(|stance| Cell { value: 0, mark: Mark { stance, ..Mark::default() } });
+            if roll.frame() >= Frame(19) {
+                let cell = |stance| Cell { value: 0, mark: Mark { stance, ..Mark::default() } };
+                counting[seat(0)] = own.next().unwrap().map(cell);
+            }
             roll.step(&counting, Rules::new(120, 10_000), &mut made);
         }
         let (by_game, log) = (Vec::from_iter(Seats::USUAL), Field::after(&[]).log);

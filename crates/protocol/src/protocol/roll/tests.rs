@@ -213,7 +213,7 @@ fn a_suspended_seat_that_is_heard_is_removed_when_a_quorum_says_that_it_differs(
 #[test]
 fn a_seat_that_has_just_come_back_starts_no_window_afresh() {
     let mut race = Race::of("01234");
-    race.say("01234", unheard("7")).run(100);
+    race.say("1234", unheard("7")).run(100);
     race.roll.readmit(seat(4), 0, &mut Vec::new());
     assert!(race.drop("4", 1).roll.is_unheard(seat(7)));
     assert!(!race.say("4", unheard("")).run(1).roll.is_unheard(seat(7)));
