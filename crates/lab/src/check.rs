@@ -4,6 +4,7 @@ mod abandonment;
 mod certificates;
 mod ending;
 mod inputs;
+mod leavers;
 mod pace;
 mod proofs;
 mod rejoin;
@@ -86,61 +87,112 @@ impl fmt::Display for Violation {
     }
 }
 
+/// A promise that is not kept in a way that is already known, or can't be shown to be kept.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KnownIssue {
+    /// Its number in `journal/bugs/`.
+    pub bug: &'static str,
+    pub violation: Violation,
+}
+
+impl fmt::Display for KnownIssue {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "known issue {}: {}", self.bug, self.violation)
+    }
+}
+
 /// Everything found wrong with one race.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Verdict {
     /// In the order of the promises. One wrong frame spoils all after it, so only the first few
     /// for each promise and seat are kept.
     pub violations: Vec<Violation>,
+    /// The first of each, for each promise. They fail no run.
+    pub known: Vec<KnownIssue>,
 }
 
 impl Verdict {
+    /// On all that `record` has. `race` is its evidence.
+    pub(crate) fn of_record(race: &mut Evidence, record: &Record, game: Maker) -> Verdict {
+        let rerun = replay::rerun(race, record, game);
+        race.crossed = rerun.clone().and_then(Result::ok).filter(|_| race.last_frame().is_some());
+        let mut verdict = Verdict::of(race);
+        replay::check(race, &rerun, &mut verdict.under(Promise::Result));
+        proofs::check(race, record, &mut verdict.under(Promise::Inputs));
+        verdict.violations.sort_by_key(|violation| violation.promise);
+        verdict
+    }
+
+    /// On the traces and results. What only a process's own word explains has not held.
     pub(crate) fn of(race: &Evidence) -> Verdict {
-        let mut violations = Vec::new();
+        let mut verdict = Verdict::of_clauses(race);
+        let doubts = race.without_holds().map(|it| Verdict::of_clauses(&it)).unwrap_or_default();
+        for Violation { promise, seat, frame, what } in doubts.violations {
+            if verdict.held(promise) {
+                let what =
+                    format_args!("{what}, unless the machine held a process up, as one says");
+                verdict.under(promise).add_as(Some("C334"), seat, frame, what);
+            }
+        }
+        verdict
+    }
+
+    fn of_clauses(race: &Evidence) -> Verdict {
+        let mut verdict = Verdict::default();
         for promise in Promise::ALL {
-            let found = &mut Found { promise, violations: &mut violations };
+            let found = &mut verdict.under(promise);
             match promise {
                 Promise::State => state::check(race, found),
                 Promise::Rollback => rollback::check(race, found),
                 Promise::Inputs => inputs::check(race, found),
                 Promise::Rejoin => rejoin::check(race, found),
-                Promise::Result => result::check(race, found),
+                Promise::Result => {
+                    result::check(race, found);
+                    leavers::check(race, found);
+                }
                 Promise::Ending => {
                     ending::check(race, found);
                     abandonment::check(race, found);
                 }
             }
         }
-        Verdict { violations }
+        verdict
     }
 
-    /// Adds what the replays of `record` have against its result, and what is wrong with its late proofs.
-    pub(crate) fn with_replays(mut self, race: &Evidence, record: &Record, game: Maker) -> Verdict {
-        let found = &mut Found { promise: Promise::Result, violations: &mut self.violations };
-        replay::check(race, record, game, found);
-        let found = &mut Found { promise: Promise::Inputs, violations: &mut self.violations };
-        proofs::check(race, record, found);
-        self.violations.sort_by_key(|violation| violation.promise);
-        self
+    fn under(&mut self, promise: Promise) -> Found<'_> {
+        Found { promise, verdict: self }
     }
 
+    /// Whether nothing was found but [`known`](Self::known) issues.
     pub fn all_held(&self) -> bool {
         self.violations.is_empty()
     }
 
+    /// The same of one promise.
     pub fn held(&self, promise: Promise) -> bool {
         self.violations.iter().all(|violation| violation.promise != promise)
     }
+
+    /// `held`, `KNOWN` or `BROKEN`.
+    pub fn word(&self, promise: Promise) -> &'static str {
+        match self.held(promise) {
+            false => "BROKEN",
+            true if self.known.iter().any(|it| it.violation.promise == promise) => "KNOWN",
+            true => "held",
+        }
+    }
 }
 
-/// A line for each promise, and under a broken one a line for each violation.
+/// A line for each promise, and under it one for each violation and known issue.
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for promise in Promise::ALL {
-            let word = if self.held(promise) { "held" } else { "BROKEN" };
-            writeln!(f, "{promise:<9}  {word:<6}  {}", promise.meaning())?;
+            writeln!(f, "{promise:<9}  {:<6}  {}", self.word(promise), promise.meaning())?;
             for violation in self.violations.iter().filter(|found| found.promise == promise) {
                 writeln!(f, "    {violation}")?;
+            }
+            for issue in self.known.iter().filter(|it| it.violation.promise == promise) {
+                writeln!(f, "    {issue}")?;
             }
         }
         Ok(())
@@ -150,7 +202,7 @@ impl fmt::Display for Verdict {
 /// Where one promise's check puts what it finds.
 struct Found<'a> {
     promise: Promise,
-    violations: &'a mut Vec<Violation>,
+    verdict: &'a mut Verdict,
 }
 
 impl Found<'_> {
@@ -162,11 +214,29 @@ impl Found<'_> {
         frame: impl Into<Option<Frame>>,
         what: impl fmt::Display,
     ) {
-        let (promise, seat) = (self.promise, seat.into());
-        let alike = self.violations.iter().filter(|v| v.promise == promise && v.seat == seat);
-        if alike.count() < Found::KEPT_PER_SEAT {
-            let (frame, what) = (frame.into(), what.to_string());
-            self.violations.push(Violation { promise, seat, frame, what });
+        self.add_as(None, seat, frame, what);
+    }
+
+    /// With a `bug`, as that known issue.
+    fn add_as(
+        &mut self,
+        bug: Option<&'static str>,
+        seat: impl Into<Option<Seat>>,
+        frame: impl Into<Option<Frame>>,
+        what: impl fmt::Display,
+    ) {
+        let (promise, seat, Verdict { violations, known }) =
+            (self.promise, seat.into(), &mut *self.verdict);
+        let violation = || Violation { promise, seat, frame: frame.into(), what: what.to_string() };
+        let alike = violations.iter().filter(|it| it.promise == promise && it.seat == seat);
+        match bug {
+            None if alike.count() < Found::KEPT_PER_SEAT => violations.push(violation()),
+            Some(bug)
+                if known.iter().all(|it| (it.bug, it.violation.promise) != (bug, promise)) =>
+            {
+                known.push(KnownIssue { bug, violation: violation() });
+            }
+            _ => {}
         }
     }
 }

@@ -5,7 +5,7 @@ use skidline_sync::{Certified, Change, Frame, Hash, LoadReason, PerSeat, Roster,
 use skidline_sync::{Outcome, SecretKey, Statement};
 
 use crate::check::Verdict;
-use crate::evidence::{Evidence, Results, Verified};
+use crate::evidence::{Crossings, Evidence, Results, Verified};
 use crate::figures::Figures;
 use crate::record::{FaultLine, Outage, Record};
 use crate::scenario::{Onset, Scenario};
@@ -36,6 +36,8 @@ pub struct Fixture {
     pub record: Record,
     /// In place of result files, which only a session can make.
     pub results: Results,
+    /// In place of replays.
+    pub crossed: Option<Crossings>,
 }
 
 /// A seat is out from one frame until another, when a new process is readmitted, or for good.
@@ -77,7 +79,7 @@ impl Fixture {
             Statement { race, removed, outcome, charged, lives, standings, places, teams, payload };
         let result = Verified { text: "agreed".into(), statement, signers, finishers: Seats::NONE };
         let results = PerSeat::from_fn(|seat| signers.contains(seat).then(|| Ok(result.clone())));
-        Fixture { record, results }
+        Fixture { record, results, crossed: None }
     }
 
     /// Adds to the scenario, and changes nothing in the traces.
@@ -143,8 +145,13 @@ impl Fixture {
         self
     }
 
+    /// Without the known issues, so that none passes for a violation.
     pub fn verdict(&self) -> Verdict {
-        self.question(Verdict::of)
+        Verdict { known: Vec::new(), ..self.question(Verdict::of) }
+    }
+
+    pub fn known(&self) -> Vec<&'static str> {
+        self.question(Verdict::of).known.iter().map(|it| it.bug).collect()
     }
 
     pub fn figures(&self) -> Figures {
@@ -153,7 +160,10 @@ impl Fixture {
 
     fn question<T>(&self, ask: fn(&Evidence) -> T) -> T {
         let scenario = self.record.scenario.as_ref().map(|text| Scenario::parse(text).unwrap());
-        ask(&Evidence::with_results(&self.record, scenario.as_ref(), self.results.clone()))
+        let mut race =
+            Evidence::with_results(&self.record, scenario.as_ref(), self.results.clone());
+        race.crossed = self.crossed;
+        ask(&race)
     }
 }
 

@@ -49,7 +49,7 @@ impl Report {
         Ok(Report {
             scenario: format!("{}{note}", name.unwrap_or("unnamed")),
             statement: race.statement().cloned(),
-            verdict: Verdict::of(&race).with_replays(&race, record, game),
+            verdict: Verdict::of_record(&mut race, record, game),
             figures,
         })
     }

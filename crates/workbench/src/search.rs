@@ -81,13 +81,13 @@ pub fn search<G: Playable>(args: SearchArgs) -> Result<ExitCode> {
             .or_default() += 1;
         failed.extend((!report.verdict.all_held()).then_some(race));
     };
-    match run_many(races, plan_of, None, note) {
+    let summary = match run_many(races, plan_of, None, note) {
         Err(RunError::Panic { race, .. }) => {
             announce(out, race, &plan_of(race), "it panicked, and the search stopped here\n")?;
             return Ok(ExitCode::FAILURE);
         }
-        other => drop(other?),
-    }
+        other => other?,
+    };
 
     let explain =
         |(nth, &race)| if nth < MOST_SHRUNK { smallest::<G>(plan_of(race)) } else { plan_of(race) };
@@ -100,6 +100,7 @@ pub fn search<G: Playable>(args: SearchArgs) -> Result<ExitCode> {
         let counts: Vec<_> = counts.iter().map(|(outcome, n)| format!("{n} {outcome}")).collect();
         say!("{name:<14} {}", counts.join(", "));
     }
+    summary.known_issues().iter().for_each(|known| say!("{known}"));
     say!("{races} races, {} with a broken promise", failed.len());
     Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

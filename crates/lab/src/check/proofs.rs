@@ -21,6 +21,11 @@ pub fn check(race: &Evidence, record: &Record, found: &mut Found) {
                     format_args!("its late proof convicts {honest:?}, who are honest"),
                 );
             }
+            Ok(convicted) if race.last_frame().is_some() => {
+                let what =
+                    format_args!("has a proof against {convicted:?}, yet the race is not void");
+                found.add_as(Some("X6"), seat, None, what);
+            }
             Ok(_) => {}
         }
     }

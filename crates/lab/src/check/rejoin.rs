@@ -65,6 +65,7 @@ fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Fou
             has_waited(time, is_timely, &calm, &out, allowed)
                 .or_else(|| has_waited(time, is_timely, &mostly_calm, &out, 2 * allowed))
         };
+        kept_out_though_heard(race, scenario, seat, &out, found);
         let Some(due) = has_waited(usual) else { continue };
         // A long queue slows each round trip of a fetch, and heavy physics the replay of what was missed.
         // Neither may cost the rest of its race to a seat that was back within its window.
@@ -77,6 +78,7 @@ fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Fou
         // One that was lost in a standstill is too late to come back, though nobody may remove it.
         let is_owed = |due: &Frame| {
             removals::lost_in_a_standstill(race, seat).is_none_or(|at| time.shown.at(at) > *due)
+                && !was_timed_out(race, seat, out.start..time.shown.time_of(*due), &gap)
         };
         if let Some(due) = has_waited(allowed).filter(is_owed) {
             let seconds = allowed as f64 / 1e6;
@@ -84,6 +86,41 @@ fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Fou
             found.add(seat, due, what);
         }
     }
+}
+
+/// Whether its window ran out `during` that time, and a removal that ends the `gap` says so, however much later.
+fn was_timed_out(race: &Evidence, seat: Seat, during: Range<Us>, gap: &Range<Frame>) -> bool {
+    let absences = race.timeliness.when(|it| it.missed.contains(seat));
+    race.rulings.about(seat).any(|it| it.why == Some(Why::TimedOut) && gap.contains(&it.frame))
+        && absences.within(during).longest() > us(race.config.window())
+}
+
+/// No return is owed to a seat that is not calm, or is still loading. Its player sits out all the same.
+fn kept_out_though_heard(
+    race: &Evidence,
+    scenario: &Scenario,
+    seat: Seat,
+    out: &Range<Us>,
+    found: &mut Found,
+) {
+    let time = &race.timeliness;
+    let heard = time.when(|it| !it.timely.is_empty() && (it.members - it.missed).contains(seat));
+    let is_long =
+        |it: &Range<Us>| frames(time.shown.at(it.end) - time.shown.at(it.start)) > 2 * RULING;
+    let Some(spell) = heard.within(out.clone()).iter().find(is_long) else { return };
+    let befell = |kind| {
+        let mut own =
+            time.faults.iter().filter(|(_, it)| it.kind == kind && it.seats.contains(seat));
+        own.any(|(on, _)| on.start < spell.end && spell.start < on.end)
+    };
+    let bug = match () {
+        () if befell(FaultKind::Transfer) => "R327",
+        () if befell(FaultKind::Delay) => "R330",
+        () if removals::loading_time(scenario) > RULING => "R81",
+        () => "R7",
+    };
+    let what = "was out for over 10 s in which a quorum heard it";
+    found.add_as(Some(bug), seat, time.shown.at(spell.start), what);
 }
 
 /// The frame by which the race had run for `allowed` with the seat timely, within one stretch of `calm`.

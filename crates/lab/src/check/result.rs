@@ -3,7 +3,7 @@
 use skidline_sync::{Frame, Hash, Outcome, Seat, Seats};
 
 use super::Found;
-use crate::evidence::{Evidence, Verified};
+use crate::evidence::{Evidence, Life, SECOND, Verified};
 use crate::trace::{self, Entry};
 
 pub fn check(race: &Evidence, found: &mut Found) {
@@ -27,7 +27,12 @@ pub fn check(race: &Evidence, found: &mut Found) {
     for signer in signers {
         let lives = &race.lives[signer];
         // A killed process takes its last lines with it.
-        let is_whole = !lives.is_empty() && lives.iter().all(|life| life.end.is_some());
+        let died_before = |life: &Life| {
+            let written = race.clocks.at(life, life.lines[life.lines.len() - 1].t);
+            race.scenario.is_some() && written + SECOND < race.timeliness.signed.time_of(frame)
+        };
+        let is_whole =
+            !lives.is_empty() && lives.iter().all(|it| it.end.is_some() || died_before(it));
         match last_word(race, signer, frame) {
             Some(own) if own != hash => {
                 found.add(signer, frame, "signed the result while holding another state");

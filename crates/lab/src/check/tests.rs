@@ -1,8 +1,8 @@
 //! Each clause is shown to fail on a spoiled trace, and to pass on what only looks like one.
 
-mod known_issues;
+mod known;
 
-use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, Seats, Why};
+use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, PerSeat, Seats, Why};
 
 use super::*;
 use crate::fixture::{self, Fixture, LAST, certified, seat, settle, time};
@@ -659,8 +659,8 @@ fn promise_4_no_seat_is_out_for_longer_than_its_trouble_and_the_time_to_rejoin()
     assert!(!flagged(following(306, 600)) && flagged(following(306, 630)), "no fault names it");
     assert!(!flagged(following(306, 720).with_outage(3, 300, 2000)));
     assert!(flagged(following(306, 750).with_outage(3, 300, 2000)));
-    assert!(!flagged(following(306, 720).with_hold(3, 420, 2000)));
-    assert!(flagged(following(306, 750).with_hold(3, 420, 2000)));
+    let held = |back| following(306, back).with_hold(3, 420, 2000);
+    assert!(!flagged(held(720).with_hold(2, 400, 20)) && flagged(held(750).with_hold(2, 400, 20)));
 }
 
 #[test]
@@ -743,7 +743,9 @@ fn promise_3_a_hold_by_the_machine_excuses_just_what_a_pause_does() {
     assert!(!following(306, 420).with_hold(3, 320, 400).verdict().to_string().contains("put out"));
     breaks(following(306, 420), "seat 3, frame 306: was put out");
 
-    let removed = |ms| Fixture::new("", &[(3, 306, None)]).with_hold(3, 305, ms).verdict();
+    let removed = |ms| {
+        Fixture::new("", &[(3, 306, None)]).with_hold(3, 305, ms).with_hold(2, 300, 20).verdict()
+    };
     assert!(removed(4000).to_string().contains("was removed, though away for only 4.0 s"));
 }
 
@@ -1207,6 +1209,53 @@ fn promise_4_a_removed_seat_keeps_a_place_only_by_a_finish_that_the_log_records(
         verdict.to_string().contains("was removed, yet ranks above")
     };
     assert!(flagged(Seats::NONE) && !flagged(seat(3).into()));
+}
+
+/// Seat 3 dies with seven seconds to go. The result says that it had crossed the line, and won.
+#[test]
+fn a_seat_that_never_crossed_the_line_may_not_keep_a_place() {
+    let is_flagged = |crossed: Option<i32>| {
+        let mut race = Fixture::new("kind='kill', seats=[3], at_s=33.0", &[(3, 1986, None)]);
+        race.crossed = Some(PerSeat::from_fn(|_| crossed.map(Frame)));
+        let race = race.edit_results(ranking(|it| it.rotate_right(1)));
+        let verdict = race.edit_results(|it| it.finishers = seat(3).into()).verdict();
+        verdict.to_string().contains("was removed, yet ranks above")
+    };
+    assert!(is_flagged(None) && is_flagged(Some(2300)) && !is_flagged(Some(1900)));
+}
+
+#[test]
+fn promise_5_a_seat_that_quit_before_the_line_ranks_above_none_that_stayed() {
+    let is_flagged = |crossed| {
+        let mut race = Fixture::new("kind='quit', seats=[3], at_s=38.0", &[]);
+        race.crossed = Some(PerSeat::from_fn(|_| Some(Frame(crossed))));
+        race.verdict().to_string().contains("quit before the line, yet ranks above seat 4")
+    };
+    assert!(is_flagged(2330) && !is_flagged(2284));
+}
+
+#[test]
+fn promise_3_a_liar_that_is_out_on_a_slow_line_may_not_equivocate() {
+    let race = |slow_for_s: f64| {
+        let delay = format!("kind='delay', seats=[7], ms=400, at_s=5.0, for_s={slow_for_s}");
+        Fixture::new(&format!("{delay}\n{}", lie("equivocate", 7.0)), &[(7, 306, Some(700))])
+    };
+    breaks(race(5.5), "equivocated by this frame, yet the race is not void");
+    assert_eq!(race(2.5).known(), ["W27"], "newer inputs overtake it");
+}
+
+/// Seat 3 was cut off from the start, for all that the checker can tell. But its inputs counted until the race stood still.
+#[test]
+fn promise_1_an_old_cut_is_no_ground_for_removing_a_seat_that_gave_up() {
+    let cut = "kind='cut', seats=[3], others=[0,1,2,4,5], at_s=1.0";
+    let pause = "kind='pause', seats=[0,1,2,4,5], at_s=20.0, for_s=62.0";
+    let liars = "kind='lie', lie='abstain', seats=[6,7], at_s=1.0";
+    let mut race = Fixture::new(&[cut, pause, liars].join("\n"), &[(3, 1206, None)]);
+    race.record.traces[seat(3)].retain(|it| it.t <= time(1200));
+    let later = race.record.traces.0.iter_mut().flatten().filter(|it| it.t > time(1200));
+    later.for_each(|line| line.t += 62_000_000);
+    race.record.traces[seat(3)].push(Line { t: time(4800), entry: fixture::end(NoQuorum) });
+    breaks(race, "gave up on a race that stood still, and was removed for it");
 }
 
 #[test]

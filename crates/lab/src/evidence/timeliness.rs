@@ -8,7 +8,8 @@ use std::ops::Range;
 use skidline_sync::{Frame, PerSeat, Roster, Seat, Seats};
 
 use super::facts::{Fact, Sources};
-use super::lines::{DELTA, Lines, Link, WORKABLE_WAKE_MS};
+use super::holds::Holds;
+use super::lines::{DELTA, Lines, Link};
 use super::{FOREVER, Front, SECOND, Spans, Us, quorum, us};
 use crate::scenario::{Fault, FaultKind, Lie, Scenario};
 use crate::trace::{Entry, Outcome};
@@ -35,6 +36,8 @@ pub struct Moment {
     pub reachable: Seats,
     /// Honest and running, on a line and a machine that keep up, and not struck.
     pub unhindered: Seats,
+    /// Awake and admitted, and not upset.
+    pub voters: Seats,
     /// The unhindered, if enough of them may vote to be a quorum. Otherwise it is empty.
     pub calm: Seats,
     /// The same, if they are only a majority, as among five or seven, and none of them has an outage.
@@ -57,6 +60,7 @@ pub struct Timeliness<'a> {
     pub lines: Option<Lines<'a>>,
     /// When each fault was really on.
     pub faults: Vec<(Range<Us>, &'a Fault)>,
+    pub holds: Holds,
     pub shown: Front,
     pub signed: Front,
     screens: PerSeat<Front>,
@@ -85,16 +89,13 @@ impl<'a> Timeliness<'a> {
             honest,
             lines: sources.scenario.map(|it| Lines::new(it, !sources.outages.is_empty())),
             faults: sources.spells(),
+            holds: sources.holds.clone(),
             shown: Front::new(clocks, lives(), shown),
             screens: PerSeat::from_fn(|it| Front::new(clocks, sources.lives[it].iter(), shown)),
             signed: Front::new(clocks, lives(), signed),
             began: first_shows.get(first_shows.len() / 2).copied().unwrap_or(FOREVER),
             decided: results.min().unwrap_or(FOREVER),
         };
-        let starved = lives().filter(|life| {
-            let late = life.end.and_then(|(_, end)| end.wake_late_us);
-            late.is_some_and(|late| late.p99 as f64 / 1e3 > WORKABLE_WAKE_MS)
-        });
         let seats = roster.seats();
         let field = Field {
             scenario: sources.scenario,
@@ -105,7 +106,7 @@ impl<'a> Timeliness<'a> {
                 .filter_map(|life| Some(clocks.at(life, life.inputs().next()?.0)))
                 .min()
                 .unwrap_or(FOREVER),
-            starved: starved.map(|life| life.seat).collect(),
+            starved: sources.holds.starved,
         };
         timeliness.moments = field.sweep(sources, timeliness.began);
         timeliness
@@ -245,7 +246,7 @@ impl Field<'_> {
         let starts = Vec::from_iter(ticks.chain([FOREVER]));
 
         let mut heard_by = PerSeat::<Seats>::default();
-        let mut last: Option<(Seats, Moment)> = None;
+        let mut last: Option<([Seats; 2], Moment)> = None;
         let (mut coming, mut on) = (facts.into_iter().peekable(), Vec::new());
         let (mut moments, mut overdue) = (Vec::new(), Seats::NONE);
         let (mut silent_since, mut quorum_until) = (PerSeat::from_fn(|_| FOREVER), -FOREVER);
@@ -255,11 +256,13 @@ impl Field<'_> {
             on.retain(|(during, _)| during.end > now);
             let state = State::of(on.iter().map(|&(_, fact)| fact));
             let is_turn = turns.binary_search(&now).is_ok();
-            let mut moment = match last.take().filter(|(then, _)| *then == overdue && !is_turn) {
+            let lapsed = self.seats.filter(|it| now - silent_since[it].max(began) >= window);
+            let gone = [overdue, lapsed];
+            let mut moment = match last.take().filter(|(then, _)| *then == gone && !is_turn) {
                 Some((_, same)) => Moment { during: now..next, ..same },
-                None => self.moment(now..next, &state, overdue),
+                None => self.moment(now..next, &state, gone),
             };
-            last = Some((overdue, moment.clone()));
+            last = Some((gone, moment.clone()));
             if !moment.timely.is_empty() {
                 quorum_until = next;
             }
@@ -285,7 +288,8 @@ impl Field<'_> {
         moments
     }
 
-    fn moment(&self, during: Range<Us>, state: &State, overdue: Seats) -> Moment {
+    /// The windows of the `lapsed` are over, so the roll may have removed them, though nobody has told of that yet.
+    fn moment(&self, during: Range<Us>, state: &State, [overdue, lapsed]: [Seats; 2]) -> Moment {
         use FaultKind::{Absent, Cut, Delay, Hitch, Kill, Pause, Transfer};
         let reported: Seats = state.knows.0.iter().flat_map(|it| *it).collect();
         let (members, upset) = (self.seats - reported - overdue, state.upset);
@@ -350,7 +354,11 @@ impl Field<'_> {
                     && !state.dark[other].contains(seat)
             });
             let may_miss = members - ((heard[seat] | to_blame) & self.honest);
-            !there.contains(seat) || state.left.contains(seat) || may_miss.len() >= quorum(members)
+            let is_a_quorum = |of: Seats| (may_miss & of).len() >= quorum(of);
+            !there.contains(seat)
+                || state.left.contains(seat)
+                || is_a_quorum(members)
+                || is_a_quorum(members - lapsed.without(seat))
         });
 
         // A liar's trace is not read, so only a fault says that it has no process.
@@ -391,6 +399,7 @@ impl Field<'_> {
             timely,
             reachable,
             unhindered,
+            voters,
             calm,
             majority,
             unlinked: self.seats.filter(is_unlinked),

@@ -3,9 +3,10 @@
 use std::any::Any;
 
 use skidline_sync::{Details, Frame, Game, Input, MAX_SEATS, Seat, Time};
-use skidline_sync::{InvalidReplay, RaceResult, Replay, Replayed, Roster};
+use skidline_sync::{InvalidReplay, PerSeat, RaceResult, Replay, Replayed, Roster};
 
 use super::{Playable, Spoilage};
+use crate::evidence::Crossings;
 use crate::plan::Plan;
 
 /// Ends the saved bytes of a tainted state. Those of any other are just the game's.
@@ -13,7 +14,7 @@ const TAINTED: &[u8] = b"spoiled by the lab";
 
 pub(crate) type AnyBot = Box<dyn FnMut(Time, &AnyState) -> u64 + Send>;
 
-pub(crate) type Replayer = fn(&Roster, &RaceResult, &[Replay]) -> Result<(), InvalidReplay>;
+pub(crate) type Replayer = fn(&Roster, &RaceResult, &[Replay]) -> Result<Crossings, InvalidReplay>;
 
 /// Makes the game and the bots of a plan.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +38,14 @@ impl Maker {
             },
             traced: |bits| G::traced(G::Input::from_bits(bits)),
             replay: |roster, result, files| {
-                Replayed::check(roster, result, files, G::from_rules).map(drop)
+                let mut race = Replayed::check(roster, result, files, G::from_rules)?;
+                let mut state = race.game.start();
+                for frame in (0..=race.last.0).map(Frame) {
+                    let inputs = race.inputs(frame);
+                    race.game.step(&mut state, frame, &inputs);
+                }
+                let crossed = |seat| race.game.finished_at(&state, seat);
+                Ok(PerSeat::from_fn(|it| roster.seats().contains(it).then(|| crossed(it))?))
             },
         }
     }

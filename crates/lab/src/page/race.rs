@@ -74,9 +74,9 @@ fn verdict(Report { verdict, .. }: &Report) -> Markup {
     html! {
         p.badges {
             @for promise in Promise::ALL {
-                @let held = verdict.held(promise);
+                @let word = verdict.word(promise).to_lowercase();
                 span title=(promise.meaning()) {
-                    (badge(held, &format!("{promise} {}", if held { "held" } else { "broken" })))
+                    (badge(word == "held", &format!("{promise} {word}")))
                 }
             }
         }
@@ -84,6 +84,7 @@ fn verdict(Report { verdict, .. }: &Report) -> Markup {
             @for violation in verdict.violations.iter().take(MOST_VIOLATIONS) {
                 li { (clip(&violation.to_string())) }
             }
+            @for issue in &verdict.known { li { (clip(&issue.to_string())) } }
         }
     }
 }

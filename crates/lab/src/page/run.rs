@@ -55,7 +55,9 @@ pub fn overview(summary: &Summary, chosen: &[Chosen]) -> Markup {
     let (races, broken) = (total(&|tally| tally.races), total(&|tally| tally.broken_races));
     html! {
         section.verdicts {
-            @if broken == 0 {
+            @if let Some(known) = summary.known_issues().filter(|_| broken == 0) {
+                h2.broken { "The " (races) " races showed " (known) }
+            } @else if broken == 0 {
                 h2 { "Every promise held in all " (races) " races" }
             } @else {
                 h2.broken { "Promises were broken in " (broken) " of " (races) " races" }
@@ -63,8 +65,13 @@ pub fn overview(summary: &Summary, chosen: &[Chosen]) -> Markup {
             ul.promises {
                 @for promise in Promise::ALL {
                     @let broken = total(&|it| it.broken_promises.get(&promise).map_or(0, |&n| n));
-                    @let word = if broken == 0 { "held".into() } else { format!("broken in {broken}") };
-                    li { (badge(broken == 0, &word)) " " b { (promise) } ": " (promise.meaning()) }
+                    @let known = total(&|it| it.known_promises.get(&promise).map_or(0, |&n| n));
+                    @let word = match (broken, known) {
+                        (0, 0) => "held".into(),
+                        (0, _) => format!("a known issue in {known}"),
+                        _ => format!("broken in {broken}"),
+                    };
+                    li { (badge(broken + known == 0, &word)) " " b { (promise) } ": " (promise.meaning()) }
                 }
             }
             p.note {

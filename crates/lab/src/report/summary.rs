@@ -1,6 +1,6 @@
 //! A run's figures for each scenario: `summary.json`, and the same as a table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::Path;
 
@@ -34,6 +34,10 @@ pub struct Tally {
     pub broken_promises: BTreeMap<Promise, usize>,
     /// The first violation in each of the first few broken races.
     pub violations: BTreeMap<usize, String>,
+    /// In how many races each known issue showed, by its number in `journal/bugs/`.
+    pub known_issues: BTreeMap<&'static str, usize>,
+    /// In how many races any showed under each promise.
+    pub known_promises: BTreeMap<Promise, usize>,
     pub figures: BTreeMap<Figure, Spread>,
     /// In how many races the stall figure stands, and why it doesn't in the rest.
     pub stall_stands: usize,
@@ -85,6 +89,11 @@ impl Summary {
         self.scenarios.values().all(|tally| tally.broken_races == 0)
     }
 
+    /// A line on the known issues that showed in the whole run, if any did.
+    pub fn known_issues(&self) -> Option<String> {
+        known_in_words(self.scenarios.values())
+    }
+
     pub fn to_json(&self) -> String {
         serde_json::to_string_pretty(self).expect("plain values, written to memory") + "\n"
     }
@@ -114,6 +123,12 @@ impl Tally {
         *self.outcomes.entry(report.outcome()).or_default() += 1;
         for promise in Promise::ALL.into_iter().filter(|&promise| !verdict.held(promise)) {
             *self.broken_promises.entry(promise).or_default() += 1;
+        }
+        for bug in BTreeSet::from_iter(verdict.known.iter().map(|it| it.bug)) {
+            *self.known_issues.entry(bug).or_default() += 1;
+        }
+        for promise in BTreeSet::from_iter(verdict.known.iter().map(|it| it.violation.promise)) {
+            *self.known_promises.entry(promise).or_default() += 1;
         }
         if let Some(first) = verdict.violations.first() {
             self.broken_races += 1;
@@ -158,9 +173,11 @@ impl fmt::Display for Tally {
         let outcomes: Vec<_> = self.outcomes.iter().map(|(how, n)| format!("{n} {how}")).collect();
         write!(f, "{}; ", outcomes.join(", "))?;
         match self.broken_races {
-            0 => writeln!(f, "every promise held")?,
+            0 if self.known_issues.is_empty() => writeln!(f, "every promise held")?,
+            0 => writeln!(f, "only KNOWN issues")?,
             broken => writeln!(f, "promises BROKEN in {broken} of {}", self.races)?,
         }
+        known_in_words([self]).iter().try_for_each(|words| writeln!(f, "  {words}"))?;
         for (&race, violation) in &self.violations {
             writeln!(f, "  {}: {violation}", race_name(race))?;
         }
@@ -181,6 +198,15 @@ impl fmt::Display for Tally {
         self.run_caveat().iter().try_for_each(|why| write!(f, "; but over the run, {why}"))?;
         writeln!(f)
     }
+}
+
+fn known_in_words<'a>(tallies: impl IntoIterator<Item = &'a Tally>) -> Option<String> {
+    let mut races = BTreeMap::<_, usize>::new();
+    for (bug, count) in tallies.into_iter().flat_map(|it| &it.known_issues) {
+        *races.entry(bug).or_default() += count;
+    }
+    let each = Vec::from_iter(races.iter().map(|(bug, count)| format!("{bug} in {count}")));
+    (!each.is_empty()).then(|| format!("known issues: {}", each.join(", ")))
 }
 
 /// About four digits.

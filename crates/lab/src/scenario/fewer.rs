@@ -1,9 +1,9 @@
-//! A scenario for a smaller race than it was written for.
+//! A scenario for another number of seats than it was written for.
 
 use rand::seq::SliceRandom;
-use skidline_sync::{Seat, Seats};
+use skidline_sync::{Seat, Seats, USUAL_SEATS};
 
-use super::Scenario;
+use super::{Scenario, SeatSpec};
 use crate::seed::Seed;
 
 impl Scenario {
@@ -14,25 +14,43 @@ impl Scenario {
         kept.shuffle(&mut seed.dice("among", 0));
         kept.truncate(players);
         kept.sort();
-        let new = |seat: Seat| Seat::new(kept.iter().position(|&it| it == seat)?);
-        let all_new = |seats: Seats| seats.iter().filter_map(new).collect::<Seats>();
-        self.players = kept.len();
-        self.network.region = kept.iter().map(|seat| self.network.region[seat.index()]).collect();
-        self.seats.retain_mut(|spec| new(spec.seat).map(|seat| spec.seat = seat).is_some());
+        self.recast(&kept)
+    }
+
+    /// The race in which each seat has the region, the line and the faults that its entry of `cast` had.
+    pub fn recast(mut self, cast: &[Seat]) -> Scenario {
+        let new = |old: Seat| Seats::first(cast.len()).filter(|it| cast[it.index()] == old);
+        let all_new = |seats: Seats| seats.iter().flat_map(new).collect::<Seats>();
+        self.players = cast.len();
+        self.network.region = cast.iter().map(|seat| self.network.region[seat.index()]).collect();
+        let tables =
+            self.seats.iter().flat_map(|it| new(it.seat).iter().map(move |seat| (it, seat)));
+        self.seats = tables.map(|(it, seat)| SeatSpec { seat, ..it.clone() }).collect();
         self.faults.retain_mut(|fault| {
             fault.seats = all_new(fault.seats);
-            fault.others = fault.others.take().map(|it| it.into_iter().filter_map(new).collect());
+            fault.others = fault.others.take().map(|it| it.into_iter().flat_map(new).collect());
             for seats in fault.views.iter_mut().chain(&mut fault.hears) {
-                *seats = seats.iter().copied().filter_map(new).collect();
+                *seats = seats.iter().copied().flat_map(new).collect();
             }
-            fault.rules.retain(|rule| rule.by.is_none_or(|by| kept.contains(&by)));
+            fault.rules.retain(|rule| rule.by.is_none_or(|by| cast.contains(&by)));
             for rule in &mut fault.rules {
                 (rule.to, rule.about) = (all_new(rule.to), all_new(rule.about));
-                rule.by = rule.by.and_then(new);
+                rule.by = rule.by.and_then(|by| new(by).iter().next());
             }
             !fault.seats.is_empty()
         });
         self.seated()
+    }
+
+    /// Gives lines that were meant for a button and seven rivals the same room for more rivals, and for a stick.
+    pub fn widen_lines(&mut self) {
+        let rivals = (self.players.max(USUAL_SEATS) - 1) as f64 / (USUAL_SEATS - 1) as f64;
+        let least = if self.game.stick_bits > 0 { 1000.0 } else { 0.0 };
+        let own = self.seats.iter_mut().flat_map(|it| [&mut it.uplink_kbit, &mut it.downlink_kbit]);
+        let shared = [&mut self.network.uplink_kbit, &mut self.network.downlink_kbit];
+        for kbit in own.flatten().chain(shared).filter(|kbit| **kbit > 0.0) {
+            *kbit = (kbit.max(least) * rivals).round();
+        }
     }
 }
 

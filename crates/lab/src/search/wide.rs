@@ -2,7 +2,7 @@
 //!
 //! It has seeds of its own, so the usual search draws what it always has.
 
-use skidline_sync::{Seats, USUAL_SEATS};
+use skidline_sync::Seats;
 
 use super::draw::{Draw, rounded};
 use super::{conditions, one_word, trouble};
@@ -37,19 +37,8 @@ pub fn wide_plan(seats: Option<usize>, search_seed: Seed, index: usize) -> Plan 
     }
     conditions::narrow_downloads(draw, &mut scenario);
     conditions::displays(draw, &mut scenario);
-    widen_lines(&mut scenario);
+    scenario.widen_lines();
     Plan::new(scenario, seed)
-}
-
-/// Lines are drawn for a button and seven rivals. This leaves the same room for more rivals, and for a stick.
-fn widen_lines(scenario: &mut Scenario) {
-    let rivals = (scenario.players.max(USUAL_SEATS) - 1) as f64 / (USUAL_SEATS - 1) as f64;
-    let least = if scenario.game.stick_bits > 0 { 1000.0 } else { 0.0 };
-    let own = scenario.seats.iter_mut().flat_map(|it| [&mut it.uplink_kbit, &mut it.downlink_kbit]);
-    let shared = [&mut scenario.network.uplink_kbit, &mut scenario.network.downlink_kbit];
-    for kbit in own.flatten().chain(shared).filter(|kbit| **kbit > 0.0) {
-        *kbit = (kbit.max(least) * rivals).round();
-    }
 }
 
 /// Seats leave politely just before another fault, during it or as it ends.

@@ -1,0 +1,22 @@
+//! What an excuse lets pass is reported as a known issue, and never as held.
+
+use super::*;
+
+#[test]
+fn a_race_that_needs_no_excuse_has_no_known_issue() {
+    assert_eq!(Fixture::calm().with_hold(3, 500, 100).known(), [""; 0]);
+    assert_eq!(rejoined().known(), [""; 0]);
+}
+
+#[test]
+fn a_lost_input_that_only_a_hold_explains_has_not_held() {
+    let race = (0..8).fold(Fixture::calm(), |race, it| race.with_drop(it, 3, 500, 1));
+    assert_eq!(race.with_hold(3, 500, 100).known(), ["C334"]);
+}
+
+#[test]
+fn a_long_hold_that_no_other_process_shared_is_no_ground_for_a_removal() {
+    let held = || Fixture::new("", &[(3, 966, None)]).with_hold(3, 965, 4000);
+    breaks(held(), "was removed, though away for only 1.0 s");
+    breaks(held().with_hold(2, 900, 20), "was removed, though away for only 4.0 s");
+}
