@@ -213,9 +213,10 @@ def main():
             f"{group}:",
             ", ".join(f"{name.split(' ', 1)[1]} {n}" for name, n in sorted(seen.items()) if name.startswith(group)),
         )
-    if not any(name.startswith("skipped") for name in seen):
+    if is_whole := not any(name.startswith("skipped") for name in seen):
         print("skipped: nothing")
-    print(f"{failed} runs broke a promise, and are kept in {out}" if failed else "every promise held")
+    passed = "every promise held" if is_whole else "nothing broke, but for what was skipped"
+    print(f"{failed} runs broke a promise, and are kept in {out}" if failed else passed)
     if not failed:
         out.rmdir()
     return bool(failed)

@@ -1,6 +1,6 @@
 """The promises that any race's folder is held to. Each check yields its violations."""
 
-from itertools import pairwise
+from itertools import combinations, pairwise, product
 from math import inf
 from statistics import median
 
@@ -409,6 +409,16 @@ def equivocation_fails_closed(race):
         yield f"seat {race.statement['cheater']} was framed"
 
 
+@check
+def a_slow_line_hides_no_fork(race):
+    """Even if it keeps the liar out, so that neither input counts."""
+    for seat in race.named("equivocate") if race.finished and len(race.steady) == len(race.seats) - 1 else []:
+        match race.spells(seat):
+            case [({"kind": "delay", "ms": ms}, _, healed), ({"lie": "equivocate"}, lied, _)]:
+                if race.frames_between(lied + ms * 1000, healed) > INTERVAL + 16:
+                    yield f"the race finished, though seat {seat} equivocated on a slow line"
+
+
 # Promise 4.
 
 
@@ -496,9 +506,8 @@ def the_refused_are_told(race):
 @check
 def the_removed_rank_last(race):
     if race.finished:
-        ranking, last = race.statement["ranking"], race.statement["frame"]
-        # Traces don't say who crossed the line. Nobody does in the first three quarters.
-        early = [seat for seat in race.statement["removed"] if race.log.absent_from(seat) < 0.75 * last]
+        ranking = race.statement["ranking"]
+        early = [seat for seat in race.statement["removed"] if race.log.absent_from(seat) <= race.crossed[seat]]
         tail = [seat for seat in ranking[::-1] if seat in early or seat not in race.statement["removed"]]
         if tail[: len(early)] != early:
             yield f"{early} were removed in that order, but the ranking is {ranking}"
@@ -510,8 +519,43 @@ def leavers_rank_behind_those_who_stay(race):
         kept = [seat for seat in race.statement["ranking"] if seat not in race.statement["removed"]]
         left = {seat: place.left for seat, place in enumerate(race.roll.places) if place.left is not None}
         for ahead, behind in pairwise(kept):
-            if left.get(ahead, inf) < 0.75 * race.statement["frame"] and behind not in left:
+            if left.get(ahead, inf) < min(race.crossed[ahead], race.statement["frame"]) and behind not in left:
                 yield f"seat {ahead} left in frame {left[ahead]}, and ranks above seat {behind}"
+
+
+@check
+def places_follow_from_the_line(race):
+    """Nobody beats a seat that stayed, and was racing when it crossed the line sooner."""
+    ranking = race.statement["ranking"] if race.finished else []
+    for ahead, behind in combinations(ranking, 2):
+        at, left = race.crossed[behind], race.roll.places[behind].left
+        stayed = behind not in race.statement["removed"] and (left is None or left > at)
+        if stayed and at < race.crossed[ahead] and behind in race.racing(at):
+            yield f"seat {ahead} ranks above seat {behind}, which crossed the line before it"
+
+
+@check
+def quitters_keep_no_place(race):
+    """By when the player really quit, whatever the marks say."""
+    ranking = race.statement["ranking"] if race.finished else []
+    for seat in set(ranking) & race.named("quit") - race.named("lie", "kill", "pause", "hitch", "absent"):
+        quit_at = min((began for fault, began, _ in race.spells(seat) if fault["kind"] == "quit"), default=inf)
+        holds = [e["t"] for e in only(race.traces[seat], "held") if e["t"] - e["us"] < quit_at + SECOND / 4]
+        noticed = max([quit_at, *holds]) + SECOND / 4
+        signed = max((e["frame"] for _, e in race.honest_events("input") if e["t"] < noticed), default=0)
+        beaten = set(ranking[ranking.index(seat) :]) & set(race.steady)
+        if beaten and signed < min(race.crossed[seat], race.statement["frame"]):
+            yield f"seat {seat} quit by frame {signed}, and ranks above seats {beaten}"
+
+
+@check
+def nobody_is_last_for_giving_up(race):
+    for seat, events in dict(race.lives).items():
+        for end, ruling in product(only(events, "end"), race.rulings_on(seat, "remove")):
+            stood_at = race.frames_between(0, end["t"])
+            raced_until_then = 0 < stood_at < min(len(race.first_settled), ruling["frame"] + 5 * 60)
+            if end["outcome"] == "no_quorum" and end["t"] < race.first_told(ruling) and raced_until_then:
+                yield f"seat {seat} gave up on a race that stood still at frame {stood_at}, and was removed"
 
 
 # Promise 5.
@@ -560,7 +604,10 @@ def signers_agree(race):
         return
     final = race.statement["frame"], race.statement["hash"]
     signers = {int(seat) for holder in race.honest for seat in race.results.get(holder, {}).get("signatures", [])}
-    for seat in signers & set(race.honest) - race.named("kill"):
+    # A killed process may lose its last lines.
+    due = race.first_settled.get(final[0], 0) - SECOND
+    killed = {seat for seat in race.seats for fault, on, _ in race.spells(seat) if fault["kind"] == "kill" and on > due}
+    for seat in signers & set(race.honest) - killed:
         if final not in [(e["frame"], e["hash"]) for e in race.traces[seat] if e["ev"] in ("settle", "load")]:
             yield f"seat {seat} signed a state that it never had"
     if race.wrong(race.statement):
@@ -600,7 +647,7 @@ def quorum_stays(race):
         ):
             gone.add(seat)
     for fault in race.faults:
-        if fault["kind"] in ("pause", "cut", "delay") and fault.get("for_s", inf) > 20:
+        if fault["kind"] in ("pause", "cut", "delay") and fault.get("for_s", inf) > 30:
             gone |= set(fault["seats"])
     at_start = {seat for f in race.faults if f.get("at_start") or f["kind"] == "absent" for seat in f["seats"]}
     members = set(race.seats) - {ruling["seat"] for ruling in race.rulings if ruling["kind"] == "remove"}
@@ -616,6 +663,8 @@ def races_end(race):
             yield f"steady seat {seat} ended {outcomes}"
     if quorum_stays(race) and not race.log and not race.only_printed:
         yield "a quorum stayed in touch, but there is no result"
+    elif not race.log and not race.only_printed and all(fault.get("for_s", inf) < 55 for fault in race.faults):
+        race.skipped["results lost to faults that all passed (known issues X3, X7 and R22)"] = 1
 
 
 @check

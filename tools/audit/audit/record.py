@@ -2,6 +2,7 @@
 
 import json
 import re
+import struct
 import tomllib
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
@@ -198,6 +199,11 @@ class Record:
     @property
     def finished(self):
         return self.statement["outcome"] == "finished"
+
+    @cached_property
+    def crossed(self):
+        """The frame in which each kart crossed the line, by the result's payload."""
+        return [at if at >= 0 else inf for (at,) in struct.iter_unpack("<i", bytes.fromhex(self.statement["payload"]))]
 
     @cached_property
     def rulings(self):

@@ -178,7 +178,20 @@ def rank_first(seat):
     )
 
 
+def fork_on_a_slow_line(race):
+    race.faults[:] = [{"kind": "lie", "lie": "equivocate", "seats": [7]}, {"kind": "clock", "seats": []}]
+    race.faults.append({"kind": "delay", "ms": 400, "seats": [7]})
+
+
+def give_up_at_once(race):
+    change(7, "end", outcome="no_quorum", t=race.spell(2)[0] + SECOND)(race)
+
+
 FOLDERS = [
+    (promises.a_slow_line_hides_no_fork, EVENTFUL, fork_on_a_slow_line),
+    (promises.nobody_is_last_for_giving_up, EVENTFUL, give_up_at_once),
+    (promises.places_follow_from_the_line, EVENTFUL, rank_first(7)),
+    (promises.quitters_keep_no_place, STRUCK, rank_first(7)),
     (promises.settled_frames_are_final, STRUCK, race_past_the_strike),
     (promises.settled_frames_are_final, STRUCK, drop_past_the_strike),
     (promises.all_count_the_same_inputs, STRUCK, drop_past_the_strike),

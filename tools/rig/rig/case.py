@@ -6,7 +6,7 @@ from random import Random
 from . import machine
 
 SEATS = range(8)
-QUORUM = {1: 1, 2: 2, 3: 2, 4: 3, 5: 4, 6: 4, 7: 5, 8: 5}
+QUORUM = {1: 1, 2: 2, 3: 2, 4: 3, 5: 4, 6: 4, 7: 5, 8: 5, 9: 6, 10: 6, 11: 7, 12: 7}
 REGIONS = [[10, 35, 45, 85], [35, 10, 75, 55], [45, 75, 10, 113], [85, 55, 113, 10]]  # two seats in each
 
 BURSTS = dict(bad_every=2000, bad_for=40, bad_loss=0.8)
@@ -25,6 +25,8 @@ class Case:
     n: int = 8
     seconds: int = 60
     state_bytes: int = 0
+    stick_bits: int = 0
+    presses_per_s: int = 3
     hz: int = 0  # of the display
     start_within: float = 0  # seconds, for the roster's `start_by`
     stagger: float = 0.06  # the most seconds between two launches
@@ -60,6 +62,11 @@ class Case:
     def spare(self):
         return self.n - QUORUM[self.n]
 
+    @property
+    def wired_up(self):
+        """The seats that the proxy has lines for."""
+        return range(max(self.n, len(SEATS)))
+
     def others(self, seats):
         return [s for s in range(self.n) if s not in seats]
 
@@ -75,9 +82,10 @@ class Case:
         return self
 
     def core(self, world=False):
-        for a in SEATS:
+        for a in self.wired_up:
             for b in range(a):
-                self.delay[a, b] = self.delay[b, a] = REGIONS[a // 2][b // 2] if world else self.rng.randint(10, 40)
+                apart = REGIONS[a // 2 % 4][b // 2 % 4]
+                self.delay[a, b] = self.delay[b, a] = apart if world else self.rng.randint(10, 40)
         self.setup += [f"path {a} {b} delay {ms}" for (a, b), ms in self.delay.items()]
         return self
 
@@ -92,8 +100,8 @@ class Case:
 
     def home(self):
         """Half of the seats on Wi-Fi, and some jitter and loss for all."""
-        wifi = self.rng.sample(SEATS, 4)
-        self.line(SEATS, loss=0.002, logn_median=1, logn_sigma=1)
+        wifi = self.rng.sample(self.wired_up, len(self.wired_up) // 2)
+        self.line(self.wired_up, loss=0.002, logn_median=1, logn_sigma=1)
         return self.line(wifi, **CLUMPS, **{**BURSTS, "bad_every": 5000})
 
     def at(self, t, verb, argument, since="start"):
@@ -101,7 +109,7 @@ class Case:
         return self
 
     def cut(self, t, length, seats, others=None, ways="in out", since="start"):
-        others = [s for s in SEATS if s not in seats] if others is None else others
+        others = [s for s in self.wired_up if s not in seats] if others is None else others
         links = [(a, b) if way == "out" else (b, a) for a in seats for b in others for way in ways.split()]
         self.poor |= set(seats)
         return self.at(t, "cut", links, since).at(t + length, "heal", links, since)

@@ -15,9 +15,11 @@ from collections import Counter
 
 from . import machine
 from .machine import Machine
+from .witness import Witness
 
 NOBODY = 65534  # root ignores a read-only folder, so such a race is run as this user
 COUNTDOWN_S = 1.5
+WITNESS_US = 250_000  # how often the kernel is asked who has waited for a CPU
 CERTIFIED = re.compile(rb'"checkpoint","frame":(\d+),')
 STARTED = re.compile(r"\bstarted\b.* seats=")
 SIGNALS = dict(stop=signal.SIGSTOP, cont=signal.SIGCONT, quit=signal.SIGINT, kill=signal.SIGKILL, term=signal.SIGTERM)
@@ -41,6 +43,7 @@ class Race:
         # What a step can be timed from: before (the launch), launch, begun (the start is agreed), start (frame 0),
         # finish (the last frame is certified), print (the first ending), printS and endedS (those of seat S).
         self.moments = {}
+        self.witness, self.witnessed = Witness(), microseconds()
         folder.mkdir()
         self.record = open(folder / "record.jsonl", "w")
         self.machines = [Machine(folder, s) for s in self.seats]
@@ -81,6 +84,7 @@ class Race:
             time.sleep(case.rng.uniform(0, case.stagger))
 
         while (now := time.monotonic()) < last_step + 2 * case.seconds + 75:
+            self.note_starvation()
             is_watching = self.watch_for_moments(now, any(step[1] == "finish" for step in steps))
             timed = [(self.moments[step[1]] + step[0], step) for step in steps if step[1] in self.moments]
             for step in [step for due, step in timed if due <= now]:
@@ -150,10 +154,17 @@ class Race:
     def is_alive(self, s):
         return s in self.peers and self.peers[s].poll() is None
 
+    def note_starvation(self):
+        if microseconds() - self.witnessed > WITNESS_US:
+            since, self.witnessed, stolen = self.witnessed, microseconds(), self.witness.stolen()
+            waits = [stolen + self.witness.queued(self.peers[s].pid) if self.is_alive(s) else 0 for s in self.seats]
+            self.note("starved", since=since, us=waits)
+
     def spawn(self, s, *flags):
         case = self.case
         command = self.peer_command(s, f"roster-{s}.json", case.seconds)
         command += f"--trace seat-{s}.jsonl --state-bytes {case.state_bytes} --display-hz {case.hz}".split()
+        command += f"--stick-bits {case.stick_bits} --presses-per-s {case.presses_per_s}".split()
         preload = "../synclog.so" + " ../shim.so" * (s in case.shimmed)
         env = dict(SKIDLINE_LOG="info", LD_PRELOAD=preload, SHIM=f"shim-{s}")
         env |= dict(SYNCLOG=f"sync-{s}.log", SYNCDELAY=str(case.sync_ms))
@@ -275,14 +286,14 @@ class Race:
         return True
 
     def first_show(self):
-        for path in self.folder.glob("seat-?.jsonl"):
+        for path in self.folder.glob("seat-*.jsonl"):
             for line in path.read_text().split("\n")[:-1]:
                 if '"show"' in line and line.endswith("}"):
                     return json.loads(line)["t"] / 1e6
 
     def has_finished(self):
         """Whether a seat has certified the last frame, which but for 1 race in 120 is no regular checkpoint."""
-        for path in self.folder.glob("seat-?.jsonl"):
+        for path in self.folder.glob("seat-*.jsonl"):
             tail = self.tails[path] = self.tails.get(path) or open(path, "rb")
             if any(int(frame) % 120 for frame in CERTIFIED.findall(tail.read())):
                 return True

@@ -74,15 +74,20 @@ class Record:
         if not ok:
             self.broken.setdefault(claim, str(detail)[:300])
 
-    def hold_in_time(self, claim, ok, since, until, detail):
-        """For a limit in seconds. A break is told apart if a peer got no CPU for 100 ms at a time meanwhile."""
-        is_starved = not ok and any(us > S / 10 and since < t < until for t, us in self.hold_ups())
+    def hold_in_time(self, claim, ok, since, until, detail, starved_us=S / 10):
+        """For a limit in seconds. A break is told apart if a peer got no CPU for so long at a time meanwhile."""
+        is_starved = not ok and any(us > starved_us and since < t < until for t, us in self.hold_ups())
         self.hold(claim + OVERLOADED * is_starved, ok, detail)
 
     def hold_ups(self):
-        """When the machine held a peer up, and for how long. The pauses of the case don't count."""
+        """When the machine held a peer up, and for how long, as far as the kernel bears the peer out."""
+        notes = self.of("starved")
         held = ((s, e["t"], e["us"]) for s in self.seats for e in self.lines("held", s))
-        return [(t, us) for s, t, us in held if not self.paused(s, t - us, t)]
+        return [
+            (t, min(us, sum(it["us"][s] for it in notes if it["since"] < t and t - us < it["t"])))
+            for s, t, us in held
+            if not self.paused(s, t - us, t)
+        ]
 
     def of(self, what, seat=None):
         return [note for note in self.notes if note["what"] == what and seat in (None, note.get("seat"))]

@@ -2,9 +2,9 @@
 
 from random import Random
 
-from . import crashes, endings, networks, players
+from . import crashes, endings, networks, players, wide
 
-GROUPS = dict(crashes=crashes, endings=endings, networks=networks, players=players)
+GROUPS = dict(crashes=crashes, endings=endings, networks=networks, players=players, wide=wide)
 NAMES = [f"{group}/{name}" for group, module in GROUPS.items() for name in module.NAMES]
 
 
