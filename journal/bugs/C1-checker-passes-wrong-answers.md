@@ -39,14 +39,27 @@ the winner was removed ahead of its rival. It flagged R4 there too, but only bec
 The rule on records at once flagged one of the table's own races: a process that restarts while such a seat is missed took a late certificate for a fair one (`new-process-records-late-standings`).
 The race that had stood for the long bench, `honest-seat-benched`, showed none: its seat is charged nothing, and is back 2.9 s after its last outage. `restarts-earn-the-bench` does show it, and is flagged on 10 seeds of 10.
 
+## Five more
+
+It also passed these. On the traces that 5b4cea25 leaves of their rows, `check` now flags all five, and the audit all but W207, whose nine seats it can't read. It has that rule for eight.
+
+| bug | what hid it | what is demanded now |
+|---|---|---|
+| W206, W253 | The replays were not run once liars and glitched seats were a quorum | They always are. Such a quorum makes a wrong state a known issue, and explains no false place |
+| W205 | Traces don't say who has crossed the line | The replays do. Who quit before that ranks below all who stayed |
+| W207 | A liar that had been out was not asked about | A slow line hides no fork |
+| W315 | A cut from long before counted as the absence of a seat whose inputs went on counting | Who gave up in a standstill is not removed, if it raced until then |
+
+The rig has no liars, so none of these can be in its records. It already ran every replay, and compared the ranking with the line.
+
 ## Still open
 
 - **W9 among five or seven, or eight of whom one has left.** The liars then leave no timely quorum, so the checker demands no pace, and no return of a process that needs admitting.
 - **R4.** It does not hold a process that restarts with the result to passing it on.
-- A seat that has crossed the line can't be told from one that has not, so it is not flagged if a winner is ranked last for leaving.
+- Without replays of this program's game, a seat that has crossed the line can't be told from one that has not.
 - An equivocation need not void the race if one side was cut off at the time.
 
-The table's own demands hold the library to W9 and R4. `a_seat_that_never_crossed_the_line_may_not_keep_a_place` in `check/tests/known_issues.rs` shows the third point, and is expected to fail.
+The table's own demands hold the library to W9 and R4. `traces_alone_show_a_place_that_was_never_won` in `check/tests/known.rs` shows the third point, and is expected to fail.
 
 ## Cost
 

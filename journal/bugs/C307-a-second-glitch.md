@@ -1,18 +1,18 @@
-# C307. `check` flags a race in which one seat has two glitches
+# C307. `check` flagged a race in which one seat has two glitches
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 Under promise 1, in 6 of 6. The state that differs is that seat's own, in its second glitch.
 
 ## Cause
-It looks like a false alarm of `check/state.rs::spoiled`. That is not traced.
+A false alarm. The checker knew a glitch that repeats by the first wrong state. The second struck a state that was wrong already, so a snapshot from between the two was taken for the end of both.
 
 ## What was done
-No fix was tried.
+Each such glitch is dated by the next frame that is shown, and outlasts the load of any earlier one (`check/state.rs::spoiled`).
 
 ## Tests
-`the_checker_allows_for_a_second_glitch` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+`a_second_glitch_spoils_only_its_own_seats_state` in `crates/lab/tests/check.rs`. Of 20 seeds, one is still flagged, and rightly: a seat that serves the snapshot loses an input.
 
 ## Cost
 None.

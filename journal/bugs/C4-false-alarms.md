@@ -34,9 +34,15 @@ the rest now stay for a player who had left and came back (R4).
 
 The rows marked `C4` in `crates/lab/tests/bugs/table.rs`, and five tests of `check/tests.rs`.
 
-## Still open
+## Later ones
 
-Each of these is a false alarm, and an expected failure in `crates/lab/tests/bugs/known_issues.rs`. No mend was tried: each would be one more excuse in the checker.
+These are rows of the table too. Each was mended by telling the checker a fact that it lacked:
+
+- A seat whose window is over may be gone from the roll, and so from the quorum that misses another, before the log says so.
+- A seat that was timed out was owed no return once its window had run out.
+- The replays say who had crossed the line, and such a seat is owed no removal while the result is slow.
+- A seat that quits after the last frame is heard on it once its cut has healed (`unheard-and-quits-after-the-finish`).
+- Outages on all of a seat's links at once are a reason for a longer delay, as they were for a lost input.
 
 | race | it flags | why that is wrong |
 |---|---|---|

@@ -41,3 +41,42 @@ fn a_result_passes_only_if_the_replays_confirm_it() {
     let verdict = Report::of(&record).unwrap().verdict.to_string();
     assert!(verdict.contains("the replays do not confirm the result"), "{verdict}");
 }
+
+#[test]
+fn a_result_that_is_lost_to_a_known_issue_is_not_said_to_have_held() {
+    let races = [
+        ("X2", "players = 5\nfault = [{ kind = 'kill', seats = [0, 1], at_s = 1 }]"),
+        (
+            "X3",
+            "players = 2\nfault = [{ kind = 'kill', seats = [0], at_s = 1, for_s = 1, disk = 'empty' }]",
+        ),
+    ];
+    for (bug, keys) in races {
+        let plan = Plan::new(Scenario::parse(&format!("seconds = 5\n{keys}")).unwrap(), Seed(1));
+        let summary = sim::run_many(1, |_| plan.clone(), None, |_, _| {}).unwrap();
+        let said = summary.to_string();
+        assert!(summary.all_held() && !said.contains("every promise held"), "{said}");
+        assert!(said.contains(&format!("known issues: {bug} in 1")), "{said}");
+    }
+}
+
+/// A liar and a seat that has had a glitch are a quorum of three, but that explains no missing input.
+#[test]
+fn a_result_is_held_to_its_replays_whoever_could_have_signed_it() {
+    let text = "seconds = 5\nplayers = 3\nfault = [{ kind = 'glitch', seats = [0], at_s = 60 }, \
+        { kind = 'lie', lie = 'frame_ahead', seats = [2] }]";
+    let plan = Plan::new(Scenario::parse(text).unwrap(), Seed(1));
+    let mut record = sim::Sim::new(&plan).with_replays().finish().record;
+    assert!(Report::of(&record).unwrap().verdict.all_held());
+
+    record.replays.as_mut().unwrap().0.iter_mut().for_each(|it| it.truncate(it.len() / 2));
+    assert!(!Report::of(&record).unwrap().verdict.held(Promise::Result));
+}
+
+#[test]
+fn a_second_glitch_spoils_only_its_own_seats_state() {
+    let text = include_str!("../../../scenarios/holes/two-repeating-glitches.toml");
+    let plan = |race| Plan::new(Scenario::parse(text).unwrap(), Seed(1).of_race(race));
+    let holds = |_, it: &Report| assert!(it.verdict.held(Promise::State), "{}", it.verdict);
+    sim::run_many(4, plan, None, holds).unwrap();
+}

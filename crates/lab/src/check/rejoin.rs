@@ -108,17 +108,7 @@ fn kept_out_though_heard(
     let is_long =
         |it: &Range<Us>| frames(time.shown.at(it.end) - time.shown.at(it.start)) > 2 * RULING;
     let Some(spell) = heard.within(out.clone()).iter().find(is_long) else { return };
-    let befell = |kind| {
-        let mut own =
-            time.faults.iter().filter(|(_, it)| it.kind == kind && it.seats.contains(seat));
-        own.any(|(on, _)| on.start < spell.end && spell.start < on.end)
-    };
-    let bug = match () {
-        () if befell(FaultKind::Transfer) => "R327",
-        () if befell(FaultKind::Delay) => "R330",
-        () if removals::loading_time(scenario) > RULING => "R81",
-        () => "R7",
-    };
+    let bug = if removals::loading_time(scenario) > RULING { "R81" } else { "R7" };
     let what = "was out for over 10 s in which a quorum heard it";
     found.add_as(Some(bug), seat, time.shown.at(spell.start), what);
 }

@@ -248,7 +248,7 @@ impl Field<'_> {
         let mut heard_by = PerSeat::<Seats>::default();
         let mut last: Option<([Seats; 2], Moment)> = None;
         let (mut coming, mut on) = (facts.into_iter().peekable(), Vec::new());
-        let (mut moments, mut overdue) = (Vec::new(), Seats::NONE);
+        let (mut moments, mut overdue, mut lapsed) = (Vec::new(), Seats::NONE, Seats::NONE);
         let (mut silent_since, mut quorum_until) = (PerSeat::from_fn(|_| FOREVER), -FOREVER);
         for pair in starts.windows(2) {
             let (now, next) = (pair[0], pair[1]);
@@ -256,7 +256,6 @@ impl Field<'_> {
             on.retain(|(during, _)| during.end > now);
             let state = State::of(on.iter().map(|&(_, fact)| fact));
             let is_turn = turns.binary_search(&now).is_ok();
-            let lapsed = self.seats.filter(|it| now - silent_since[it].max(began) >= window);
             let gone = [overdue, lapsed];
             let mut moment = match last.take().filter(|(then, _)| *then == gone && !is_turn) {
                 Some((_, same)) => Moment { during: now..next, ..same },
@@ -283,6 +282,8 @@ impl Field<'_> {
                     overdue.insert(seat);
                 }
             }
+            let due = self.seats.filter(|it| next - silent_since[it].max(began) >= window);
+            lapsed = (lapsed & moment.silent) | due;
             moments.push(moment);
         }
         moments

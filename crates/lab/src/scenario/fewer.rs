@@ -9,7 +9,7 @@ use crate::seed::Seed;
 impl Scenario {
     /// The race among at most `players` of its seats, drawn by `seed` and numbered anew. Each keeps
     /// its region, its line and its faults, so enough races meet all the trouble that it has.
-    pub fn among(mut self, players: usize, seed: Seed) -> Scenario {
+    pub fn among(self, players: usize, seed: Seed) -> Scenario {
         let mut kept = Vec::from_iter(self.everyone());
         kept.shuffle(&mut seed.dice("among", 0));
         kept.truncate(players);

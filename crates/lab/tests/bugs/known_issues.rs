@@ -4,8 +4,6 @@
 //! A race belongs here only if it fails on most seeds, or any change of timing would flip its test. `SEEDS=N` counts them.
 
 use skidline_lab::figures::Figure::{self, LagMedianFrames, SkipPercent, StallPercent};
-use skidline_lab::search;
-use skidline_lab::seed::Seed;
 
 use crate::demand::Demand::{self, *};
 use crate::race::Reproducer;
@@ -140,13 +138,6 @@ known! {
         "glitch-with-slow-physics-among-three" => BackWithin(2, 60);
     a_divergent_seat_with_slow_physics_among_three_is_removed, "known issue W24":
         "divergent-with-slow-physics-among-three" => Removes(2);
-    the_checker_knows_of_a_removal_before_the_log_does, "known issue C4":
-        "heard-only-by-a-dead-seat" => Checked,
-        "removal-behind-a-slow-log" => Checked;
-    the_checker_allows_the_longer_delay_that_the_protocol_does, "known issue C4":
-        "both-rivals-silent-at-once" => Checked;
-    the_checker_demands_no_removal_of_a_winner_who_quit, "known issue C4":
-        "winner-quits-and-the-result-is-slow" => Checked;
     a_leave_in_a_long_cut_costs_no_result, "known issue R227":
         "a-leave-in-a-long-cut" => ResultFor(&[1]);
     a_leave_beside_a_seat_with_no_vote_costs_no_result, "known issue R228":
@@ -176,8 +167,6 @@ known! {
         "four-of-nine-crash" => ResultFor(&[8]);
     a_glitch_in_a_big_state_removes_nobody, "known issue W313":
         "a-repeating-glitch-in-a-big-state" => Keeps(&[3]);
-    the_checker_allows_for_a_second_glitch, "known issue C307":
-        "two-repeating-glitches" => Checked;
     two_gaps_at_once_freeze_nobody_else, "known issue R331":
         "two-gaps-at-once" => AtMost(Figure::BystanderFreezeMs, 100.0);
     a_far_seat_takes_no_longer_delay_for_its_neighbours, "known issue R8":
@@ -187,24 +176,7 @@ known! {
         "two-of-twelve-return-beside-liars" => Checked,
         "twelve-on-thin-lines" => Checked;
     the_checker_knows_a_leaver_that_it_has_not_seen_race, "known issue C4":
-        "a-restarted-game-hangs-from-its-launch" => Checked,
-        "unheard-and-quits-after-the-finish" => Checked;
+        "a-restarted-game-hangs-from-its-launch" => Checked;
     two_liars_do_not_freeze_the_race_at_will, "known issue R323":
         "bait" => AtMost(StallPercent, 10.0);
-}
-
-#[test]
-#[should_panic(expected = "known issue C334")]
-fn the_checker_does_not_pass_a_race_that_lost_its_result_to_one_leave() {
-    let race = Reproducer::load("a-leave-in-a-long-cut").run(0);
-    assert!(race.results().is_empty());
-    assert!(Checked.flaw(&race).is_some(), "known issue C334");
-}
-
-#[test]
-#[should_panic(expected = "known issue C311")]
-fn the_search_draws_sticks_and_more_than_eight_seats() {
-    let mut drawn = (0..600).map(|index| search::plan(Seed(1), index).scenario);
-    let has_sticks = drawn.clone().any(|it| it.game.stick_bits > 0);
-    assert!(has_sticks && drawn.any(|it| it.players > 8), "known issue C311");
 }

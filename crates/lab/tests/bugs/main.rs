@@ -6,6 +6,7 @@ mod demand;
 mod known_issues;
 mod race;
 mod table;
+mod twelve;
 
 use std::sync::Mutex;
 use std::{env, fs, thread};
@@ -37,13 +38,15 @@ fn seeds_asked_for() -> Option<usize> {
     env::var("SEEDS").ok().map(|it| it.parse().unwrap())
 }
 
+fn rows_asked_for() -> impl Iterator<Item = &'static Row> {
+    let only = env::var("ONLY").unwrap_or_default();
+    ROWS.iter().filter(move |row| only.split(',').any(|it| row.bug == it || row.race.contains(it)))
+}
+
 /// Runs each row on so many seeds, on all cores, and prints how many of them fail.
 fn hold(seeds: fn(&Row, &Reproducer) -> usize) {
-    let only = env::var("ONLY").unwrap_or_default();
     let asked = seeds_asked_for();
-    let picks = |row: &Row, it: &str| row.bug == it || row.race.contains(it);
-    let rows = ROWS.iter().filter(|row| only.split(',').any(|it| picks(row, it)));
-    let rows = Vec::from_iter(rows.map(|row| {
+    let rows = Vec::from_iter(rows_asked_for().map(|row| {
         let reproducer = Reproducer::load(row.race);
         (row, asked.unwrap_or_else(|| seeds(row, &reproducer)), reproducer, Mutex::new(Vec::new()))
     }));

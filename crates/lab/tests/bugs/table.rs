@@ -11,7 +11,7 @@ pub struct Row {
     /// The name of a file in `scenarios/holes/`, or in another of the folders of `race.rs`.
     pub race: &'static str,
     demands: &'static [Demand],
-    is_checked: bool,
+    pub is_checked: bool,
     /// A race takes many seconds, so only the long test has it, on this many seeds.
     pub slow: Option<usize>,
 }
@@ -117,6 +117,11 @@ pub const ROWS: &[Row] = &[
     row("L21", "a-duel-that-is-born-stopped", &[ResultFor(&[0, 1])]),
     row("L21", "duellists-glitch-in-turn", &[ResultFor(&[0, 1]), Replays(0)]),
     row("X6", "fork-at-the-finish-and-a-long-cut", &[Convicts(7)]),
+    row("C4", "heard-only-by-a-dead-seat", &[]),
+    row("C4", "removal-behind-a-slow-log", &[]),
+    row("C4", "both-rivals-silent-at-once", &[]),
+    row("C4", "winner-quits-and-the-result-is-slow", &[]),
+    row("C4", "unheard-and-quits-after-the-finish", &[]),
     row("C4", "paused-just-after-the-finish", &[Keeps(&[2])]),
     row("X3", "heirs-and-a-liar", &[OneResult, NobodyRemoved]),
     row("X3", "bare-quorum-of-heirs", &[OneResult, SettledIsFinal]),

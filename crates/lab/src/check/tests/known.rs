@@ -20,3 +20,25 @@ fn a_long_hold_that_no_other_process_shared_is_no_ground_for_a_removal() {
     breaks(held(), "was removed, though away for only 1.0 s");
     breaks(held().with_hold(2, 900, 20), "was removed, though away for only 4.0 s");
 }
+
+#[test]
+#[should_panic(expected = "known issue C334")]
+fn a_hold_that_nobody_witnessed_excuses_no_lost_input() {
+    let race = (0..8).fold(Fixture::calm(), |race, it| race.with_drop(it, 3, 500, 1));
+    assert!(!race.with_hold(3, 500, 100).verdict().all_held(), "known issue C334");
+}
+
+/// Seat 3 dies with seven seconds to go, and there are no replays.
+#[test]
+#[should_panic(expected = "known issue C1")]
+fn traces_alone_show_a_place_that_was_never_won() {
+    let is_flagged = |at_s: i32| {
+        let kill = format!("kind='kill', seats=[3], at_s={at_s}.0");
+        let race = Fixture::new(&kill, &[(3, 60 * at_s + 6, None)]);
+        let race = race.edit_results(ranking(|it| it.rotate_right(1)));
+        let verdict = race.edit_results(|it| it.finishers = seat(3).into()).verdict();
+        verdict.to_string().contains("was removed, yet ranks above")
+    };
+    assert!(is_flagged(20));
+    assert!(is_flagged(33), "known issue C1: traces don't say who has crossed the line");
+}
