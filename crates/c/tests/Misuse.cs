@@ -110,6 +110,32 @@ static class Misuse
         Expect(!back.IsEmpty);
     }
 
+    static void APeerIsBusyWhileItIsDisposedOf()
+    {
+        ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
+        Func<string, Pipe, Options> seat = (name, pipe) =>
+            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name + "-3", Transport = pipe };
+        var leaving = new Counter();
+        var leaver = new Peer(leaving, seat("zürich", new Pipe { In = back, Out = there }));
+        var stayer = new Peer(new Counter(), seat("other", new Pipe { In = there, Out = back }));
+        for (; leaver.Refresh(0).Frame < 9; Thread.Sleep(8)) stayer.Refresh(0);
+        ManualResetEvent isInItsGame = new ManualResetEvent(false), mayGoOn = new ManualResetEvent(false);
+        leaving.Count = frame =>
+        {
+            isInItsGame.Set();
+            mayGoOn.WaitOne();
+            return (byte)frame;
+        };
+        var thread = new Thread(leaver.Dispose) { IsBackground = true };
+        thread.Start();
+        while (!isInItsGame.WaitOne(8)) Expect(!stayer.Refresh(0).Done);
+        Expect(Throws<SkidlineException>(leaver.Abandon).Code == Code.Busy);
+        Expect(Throws<SkidlineException>(leaver.Dispose).Code == Code.Busy);
+        mayGoOn.Set();
+        while (!thread.Join(8)) stayer.Refresh(0);
+        stayer.Abandon();
+    }
+
     static string Mistake(params byte[] ranking) => Throws<SkidlineException>(
         () => Race.CheckDeterminism(new Counter { Ranking = ranking }, 9, (frame, seat) => 0)).Message;
 
@@ -152,5 +178,7 @@ static class Misuse
         DisposingLeavesPolitely();
         WriteRoster(keys);
         ABrokenPeerIsDisposedOfInTheBackground();
+        WriteRoster(keys);
+        APeerIsBusyWhileItIsDisposedOf();
     }
 }

@@ -39,6 +39,7 @@ namespace Skidline
             catch
             {
                 Abandon();
+                callbacks.Dispose();
                 throw;
             }
         }
@@ -108,8 +109,8 @@ namespace Skidline
         public void Dispose()
         {
             leaver?.Join();
-            if (handle != 0 && !callbacks.HasThrown) Release(Native.skidline_peer_free(handle));
-            else Abandon();
+            if (callbacks.HasThrown) Abandon();
+            else End(Native.skidline_peer_free);
         }
 
         /// <summary>
@@ -126,25 +127,29 @@ namespace Skidline
             handle = 0;
             leaver = new Thread(() =>
             {
-                Native.skidline_peer_free(peer);
-                callbacks.Dispose();
+                while (Release(Native.skidline_peer_free(peer)) == Code.Busy) Thread.Sleep(1);
             }) { Name = "skidline leaver" };
             leaver.Start();
             return leaver;
         }
 
         /// <summary>Disposes of it at once, unless it is leaving in the background. The others take that for a crash.</summary>
-        public void Abandon() => Release(handle == 0 ? Code.Ok : Native.skidline_peer_abandon(handle));
+        public void Abandon() => End(Native.skidline_peer_abandon);
 
-        // The library has freed the peer unless it was busy, even if the game broke as it left.
-        void Release(Code code)
+        void End(Func<ulong, Code> free)
         {
-            if (code != Code.Busy)
+            if (handle != 0) Native.Check(Release(free(handle)));
+        }
+
+        // Only the call that has freed the peer may free its callbacks. It has, even if the game broke as it left.
+        Code Release(Code code)
+        {
+            if (code != Code.Busy && code != Code.BadHandle)
             {
                 handle = 0;
-                if (leaver == null) callbacks.Dispose();
+                callbacks.Dispose();
             }
-            Native.Check(code);
+            return code;
         }
 
         delegate Code TextCall(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);

@@ -1,0 +1,18 @@
+# D660. In C#, a second `Dispose` or `Abandon` crashed the process
+
+**State:** fixed. **Found by:** a tester.
+
+## How it showed
+One thread was leaving in `Dispose`, and another called `Abandon` or `Dispose`. Mono died with SIGSEGV in 6 runs of 6, which cost the result wherever the leaver was needed.
+
+## Cause
+The library forgot the handle before the leave, so the second call was told that there is no such peer. The binding took that for a peer that it had freed itself, and freed the callbacks that the first thread was still running.
+
+## Fix
+A peer is busy until its free has returned (`crates/c/src/handles.rs`). Only the call that has freed a peer frees its callbacks.
+
+## Tests
+`APeerIsBusyWhileItIsDisposedOf` in `crates/c/tests/Misuse.cs`. The tester's case now gives `Busy` and a result, for both calls.
+
+## Cost
+None.
