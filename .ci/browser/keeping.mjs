@@ -43,6 +43,57 @@ export async function tabsAlone() {
   await view(cy, page, file);
   assert.match(await cy.text("#which"), /^Result verified.*Ann/);
   await cy.shoot("replay");
+
+  // One at a time, and as an editor may have saved them.
+  await ann.page.goto("about:blank");
+  await ann.page.goto(`${page}/#replay`);
+  const roster = file.slice(0, file.indexOf("\n"));
+  for (const [text, encoding] of [[roster, "utf16le"], [file.slice(roster.length), "utf8"]]) {
+    fs.writeFileSync(`${out}/${encoding}`, `\ufeff${text}`, encoding);
+    await ann.reaches("files");
+    await (await ann.page.$("#files")).uploadFile(`${out}/${encoding}`);
+    if (text === roster) await until("it asks for more", async () => /result is missing/.test(await ann.text("#problem")));
+  }
+  await ann.reaches("replay");
+}
+
+/** A new tab whose database never answers races all the same, and is warned. */
+export async function stuckDatabase() {
+  const hosting = native("host", ["host", "--no-relay", "--players=2", "--seconds=3"]);
+  const tab = await Tab.open("Tab", await chromium(), SMALL);
+  await tab.page.evaluateOnNewDocument(() => (IDBFactory.prototype.open = IDBFactory.prototype.deleteDatabase = () => ({})));
+  await tab.enter(`${await hosting.says(/http:\S+#race=\S+/)}&bot`);
+  await tab.reaches("over");
+  assert.match(await tab.text("#text"), /^Result verified/);
+  assert.match(await tab.text("#warning"), /won't keep your results/);
+}
+
+/** Known issue W257: nobody is left who has the result. */
+export async function rivalsGone() {
+  const tab = await Tab.open("Tab", await chromium(), SMALL);
+  await tab.enter(`${await serve()}/#players=3&seconds=5&bot`);
+  const link = await tab.link();
+  const rivals = ["Ann", "Bob"].map((name) => native(name, ["join", link]));
+  await tab.shows(1);
+  await tab.away(() => Promise.all(rivals.map((it) => it.says(/Result verified/).then(() => it.exited))));
+  await until("it has the result, or is told how long it waits", async () => (await tab.state()).phase === "over" || /a minute/.test(await tab.text("#held-up")));
+  assert.equal((await tab.state()).phase, "racing", "known issue W257 is gone, so take it out of the README");
+}
+
+/** A proof that comes after the result is offered, and joins that race on the shelf. No rival here cheats, so it is put in the locker. */
+export async function lateProof() {
+  const tab = await Tab.open("Tab", await chromium(), SMALL);
+  await tab.enter(`${await serve()}/#players=2&seconds=3&bot`);
+  native("Rival", ["join", await tab.link()]);
+  await tab.reaches("over");
+  const file = new URL("locker.js", tab.page.url()).href;
+  await tab.away(async () => {
+    await tab.page.goto(file);
+    await tab.page.evaluate(() => Object.entries(sessionStorage).forEach(([name, it]) => sessionStorage.setItem(name, it.replace('"proof":null', '"proof":"two inputs"'))));
+  });
+  await tab.reaches("over");
+  assert.equal(await tab.save("proof"), "two inputs");
+  await tab.page.waitForSelector("#shelf .proof");
 }
 
 /** A reloaded tab can't reach the rivals who have what it missed. */

@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nativeGuests, nextEvening, oldTabs, secondLobby, seenAgain } from "./afterwards.mjs";
 import { setClocks, sleepers } from "./clocks.mjs";
 import { figures } from "./figures.mjs";
-import { gapStays, tabsAlone, thumb } from "./keeping.mjs";
+import { gapStays, lateProof, rivalsGone, stuckDatabase, tabsAlone, thumb } from "./keeping.mjs";
 import { links } from "./links.mjs";
 import { Record } from "./record.mjs";
 import { iceServers, lobby, upright, waysOn, wrongFile } from "./screens.mjs";
@@ -294,7 +294,7 @@ const tests = {
     assert.equal(await open(tab, inTheLobby), "racing");
   },
 
-  /** The copy of a tab that does not answer is another player. Only a secure context, as localhost is, has the locks for that. */
+  /** The copy of a tab that does not answer is another player. A secure context, as localhost is, has other locks for that than plain http. */
   async frozen_tab() {
     const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
     const browser = await chromium();
@@ -320,7 +320,8 @@ const tests = {
     }
     assert(!(await takesTheSeat(page.replace(HERE, "localhost"))), "the copy has taken the seat");
     assert(!(await takesTheSeat(page.replace(HERE, "localhost"), false)), "a new tab has taken the seat");
-    assert(await takesTheSeat(page), "known issue D52 is gone from plain http, so take it out of the README");
+    assert(!(await takesTheSeat(page)), "the copy has taken the seat over plain http");
+    assert(!(await takesTheSeat(page, false)), "a new tab has taken the seat over plain http");
   },
 
   /** A tab that freezes just as it renews its locker must not keep the database from the next. */
@@ -397,9 +398,9 @@ const tests = {
           if (!String(url).includes("/meet/")) return request(url, options);
           if (seen.isDown) seen.asks++;
           if (requests === "forbidden" || (seen.isDown && requests === "refused")) throw new TypeError("failed");
-          if (seen.isDown) return;
+          if (seen.isDown) return new Response(null, { status: 502 });
           seen.pending++;
-          await request(url, options).finally(() => seen.pending--);
+          return request(url, options).finally(() => seen.pending--);
         };
         window.WebSocket = function (url) {
           if (!seen.isDown) return (window.socket = Object.assign(new Socket(url), { onmessage: () => (seen.hasHeard = true) }));
@@ -421,7 +422,7 @@ const tests = {
     }
     assert(!(await goesOnDialling("refused")), "it went on dialling a server that is down");
     assert(await goesOnDialling("forbidden"), "a page that may make no request has stopped dialling");
-    assert(await goesOnDialling("answered"), "known issue D86 is gone from behind a front, so take it out of the README");
+    assert(!(await goesOnDialling("answered")), "it went on dialling a front whose server is down");
   },
 
   /** A tab that comes back when its race is over goes to the host's next one. */
@@ -577,6 +578,9 @@ const tests = {
   tabs_alone: tabsAlone,
   gap_stays: gapStays,
   thumb,
+  rivals_gone: rivalsGone,
+  late_proof: lateProof,
+  stuck_database: stuckDatabase,
   ice_servers: iceServers,
   ways_on: waysOn,
   wrong_file: wrongFile,

@@ -1,6 +1,6 @@
 # D508. Some of the page's messages mislead
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 - A duellist whose rival is killed is not told how long it will wait. Tabs that can't link at all end with no cause.
@@ -9,13 +9,14 @@
 - On a phone, the warning about storage covers "Leave".
 
 ## Cause
-Not traced.
+Each was worded, or laid out, for the usual case alone.
 
-## What was done
-No fix was tried.
+## Fix
+A race that is held up says how long it waits, and one that never began names TURN. A late guest reads that the next race has started.
+The viewer keeps files for as long as it only lacks more, takes a byte-order mark, and says that a file with a gap may be cut short. In a race the warning is at the bottom, and takes no taps.
 
 ## Tests
-None yet.
+`tabs_alone` in `.ci/browsers` chooses marked files one at a time, and `rivals_gone` reads the wait. The other wordings, and the warning's place, have none.
 
 ## Cost
 None.

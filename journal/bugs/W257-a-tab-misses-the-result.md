@@ -1,6 +1,6 @@
 # W257. A tab said "No result" of a race that had one
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, for as long as any rival is there. **Found by:** a tester.
 
 ## How it showed
 Among three, the winner went to another page at the line, and came back 30 s later. After a minute it said "No result", while both rivals had the result on their screens. So did a tab that had been frozen.
@@ -16,7 +16,7 @@ If nobody answers, the page says that the race may have ended without this playe
 The tabs of a native host's race answer only for a minute, since they would keep its server from ending.
 
 ## Tests
-`missed_result`, in `.ci/browsers`.
+`missed_result`, in `.ci/browsers`. `rivals_gone` shows what is left. Only the rivals have the result, since the server keeps nothing, so that has no fix.
 
 ## Cost
 A tab on its result keeps one socket to a standing server for as long as it is open.

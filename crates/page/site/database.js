@@ -1,8 +1,9 @@
 // The browser's database, which is on the disk when it says so. The local storage would reach the disk seconds late.
 
+export const outcome = (it) => new Promise((resolve, reject) => Object.assign(it, { onsuccess: () => resolve(it.result), onerror: reject }));
+
 /** Gives a function that makes one request of a store, and waits until it is on the disk. It rejects if storage is refused or full. */
 export function storeOf(database, store) {
-  const outcome = (it) => new Promise((resolve, reject) => Object.assign(it, { onsuccess: () => resolve(it.result), onerror: reject }));
   let opened;
   return async (request) => {
     opened ??= outcome(Object.assign(indexedDB.open(database), { onupgradeneeded: ({ target }) => target.result.createObjectStore(store) }));

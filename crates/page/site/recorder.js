@@ -40,10 +40,10 @@ export class Recorder {
   }
 
   #finish(race, { names, notes, own, text }, locker) {
-    const { result, abandonment } = locker;
-    const shown = JSON.stringify([names, notes, Boolean(result)]);
+    const { result, abandonment, proof } = locker;
+    const shown = JSON.stringify([names, notes, Boolean(result), proof]);
     if (shown === race.shown) return;
-    if (result || abandonment) keepRace({ id: race.id, names, notes, own, text, result, abandonment, roster: this.racer.roster() });
+    if (result || abandonment || proof) keepRace({ id: race.id, names, notes, own, text, result, abandonment, proof, roster: this.racer.roster() });
     if (!race.hasResult) race.excuse = result ? "Checking the replay…" : "There is no replay, as this tab has no result to check one by.";
     if (!race.hasResult && result) this.#openReel(race, JSON.stringify(locker));
     [race.shown, race.hasResult] = [shown, Boolean(result)];

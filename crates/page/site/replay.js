@@ -11,15 +11,30 @@ const SKIP = 5 * FRAMES_PER_SECOND;
 export async function run(wasm) {
   // A URL may have an `&` or a `+` of its own.
   const urls = location.hash.replace(/^#replay=?/, "").split(",").filter(Boolean);
-  async function open(blobs) {
+  async function read(blobs) {
     const files = new wasm.Files();
-    for (const blob of blobs) files.add(new Uint8Array(await blob.arrayBuffer()));
-    return new wasm.Projector($("track"), files);
+    for (const blob of blobs) files.add(unmarked(new Uint8Array(await blob.arrayBuffer())));
+    return files;
   }
+  const open = async (blobs) => new wasm.Projector($("track"), await read(blobs));
   let projector = urls.length > 0 && (await open(await Promise.all(urls.map(get))));
   if (!projector) showShelf();
-  while (!projector) projector = await open(await ask()).catch((error) => fail(error, "files"));
+  // Files that are chosen one at a time add up, for as long as all that is wrong is that more are needed.
+  for (let kept = []; !projector; ) {
+    const chosen = await ask();
+    const all = [...chosen, ...kept];
+    projector = await open(chosen).catch(() => open(all)).catch(async (error) => {
+      kept = (await read(all).then((it) => it.are_too_few(), () => false)) ? all : [];
+      fail(error, "files");
+    });
+  }
   play(projector);
+}
+
+/** An editor may have saved a text with a byte-order mark, in UTF-8 or UTF-16. */
+function unmarked(bytes) {
+  const encoding = { "239,187": "utf-8", "255,254": "utf-16le", "254,255": "utf-16be" }[bytes.slice(0, 2)];
+  return encoding ? new TextEncoder().encode(new TextDecoder(encoding).decode(bytes)) : bytes;
 }
 
 async function get(url) {

@@ -32,8 +32,21 @@ export function fail(problem, phase = "problem") {
   enter(phase);
 }
 
+const warnings = [];
+const showWarnings = () => Object.assign($("warning"), { textContent: [...new Set(warnings)].join(" "), hidden: warnings.length === 0 });
+
+/** Gives the function that takes it back. */
 export function warn(text) {
-  Object.assign($("warning"), { textContent: text, hidden: false });
+  warnings.push(text);
+  showWarnings();
+  return () => (warnings.splice(warnings.lastIndexOf(text), 1), showWarnings());
+}
+
+/** Gives what the disk answers. It warns if that fails, and for as long as it is over 3 s late. */
+export function orWarn(answer, text) {
+  let takeBack;
+  const late = setTimeout(() => (takeBack = warn(text)), 3000);
+  return answer.catch(() => void warn(text)).finally(() => (clearTimeout(late), takeBack?.()));
 }
 
 /**

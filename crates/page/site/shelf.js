@@ -4,15 +4,15 @@
 // what a seat recorded on the way.
 
 import { storeOf } from "./database.js";
-import { $, download, element, rows, warn } from "./screen.js";
+import { $, download, element, orWarn, rows } from "./screen.js";
 
 const MOST_RACES = 20;
 /** Inputs are of use only to a tab that is reloaded in their race or on its result. */
 const INPUTS_FOR_MS = 86_400_000;
-const FILES = { result: "result.json", abandonment: "abandonment.json", roster: "roster.json" };
+const FILES = { result: "result.json", abandonment: "abandonment.json", proof: "proof.json", roster: "roster.json" };
 
 const store = storeOf("skidline/races", "races");
-const ask = (request) => store(request).catch(() => warn("This browser won't keep your results, so save them before the next race."));
+const ask = (request) => orWarn(store(request), "This browser won't keep your results, so save them before the next race.");
 const under = (...key) => IDBKeyRange.bound(key, [...key, []]);
 const newestFirst = async () => ((await ask((it) => it.getAll(under("race")))) ?? []).sort((a, b) => b.at - a.at);
 
@@ -39,13 +39,14 @@ export async function keepRace(race) {
   await showShelf();
 }
 
-/** A race that is kept only ever gains its result, or its times. */
+/** A race that is kept only ever gains its result, its times, or a proof. */
 async function amend(race) {
   const kept = await ask((it) => it.get(["race", race.id]));
   const worth = (it) => (it.result ? 1 + (it.notes ?? []).filter(Boolean).length : 0);
-  if (kept && worth(race) <= worth(kept)) return;
+  const [isBetter, proof] = [!kept || worth(race) > worth(kept), race.proof ?? kept?.proof];
+  if (!isBetter && proof === kept.proof) return;
   const amended = kept?.result ? { ...kept, notes: race.notes } : { ...race, abandonment: race.abandonment ?? kept?.abandonment };
-  await ask((it) => it.put({ ...amended, at: kept?.at ?? Date.now() }, ["race", race.id]));
+  await ask((it) => it.put({ ...(isBetter ? amended : kept), proof, at: kept?.at ?? Date.now() }, ["race", race.id]));
 }
 
 export async function showShelf() {

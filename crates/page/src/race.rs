@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use skidline_kart::{Bot, Rules, Skidline};
 use skidline_lobby::{
-    Advice, Card, HostGone, LOBBY_WAIT, Link, Lookout, Notice, Room, Secret, Visit,
+    Advice, Card, HostGone, LOBBY_WAIT, Link, Lookout, Notice, Refusal, Room, Secret, Visit,
 };
 use skidline_sync::{
     Bytes, Config, Ending, Frame, Life, Obstacle, Outcome, PROTOCOL_VERSION, RaceResult, Seat,
@@ -23,6 +23,8 @@ use crate::picture::Picture;
 const BOT_PRESSES_PER_S: f64 = 3.0;
 /// A host on a phone is away while it sends the link. With no limit, an open tab would keep a host's server up for ever.
 const WAIT_FOR_HOST: Duration = Duration::from_secs(10 * 60);
+const NO_LINK: &str =
+    ". If the others were there, your networks let no link through: those need a TURN server";
 
 thread_local! {
     static TRACE: RefCell<String> = const { RefCell::new(String::new()) };
@@ -50,6 +52,8 @@ pub struct Locker {
     has_left: bool,
     /// The signed record of a race that broke off with no result.
     abandonment: Option<String>,
+    /// Of cheating that was seen too late to void the race.
+    proof: Option<String>,
     /// The player has asked for another race since.
     wants_more: bool,
     /// There was none to be had.
@@ -91,8 +95,7 @@ struct Status {
 /// What a player of this name is called in a race.
 #[wasm_bindgen]
 pub fn label(name: String) -> String {
-    let (key, life) = (SecretKey::from_seed([0; 32]).public(), random());
-    skidline_lobby::Player { name, bot: false, key, address: None, life }.label()
+    skidline_lobby::Player::label_of(&name)
 }
 
 /// The locker of a player who follows `link`.
@@ -137,6 +140,7 @@ impl Locker {
             summary: None,
             has_left: false,
             abandonment: None,
+            proof: None,
             wants_more: false,
             was_turned_back: false,
             feed: None,
@@ -285,14 +289,21 @@ impl Racer {
                 self.unanswered = Some((gone, since));
                 None
             }
-            Err(gone) => return self.turn_back(gone),
+            Err(gone) => {
+                return self.turn_back(format!("There is no next race, since {gone}"), gone);
+            }
         };
         match (notice.clone(), *life) {
-            (Some(Notice::Refused(refusal)), _) => self.turn_back(refusal),
+            (Some(Notice::Refused(it @ Refusal::Started)), _) => {
+                self.turn_back("The next race has started without you".into(), it)
+            }
+            (Some(Notice::Refused(it)), _) => {
+                self.turn_back(format!("You are not in the next race: {it}"), it)
+            }
             (Some(Notice::Start(card)), life) => self.race(card, life),
             _ => match (self.unanswered, &self.scene.stage) {
                 (Some((gone, _)), Stage::Lobby(_)) => {
-                    self.show_last_race(format!(" yet, since {gone}"))
+                    self.show_last_race(format!("There is no next race yet, since {gone}"))
                 }
                 (None, Stage::Over(_)) => {
                     self.show_lobby();
@@ -319,6 +330,8 @@ impl Racer {
             player.with_node(|node| {
                 self.booth.iter_mut().for_each(|booth| booth.tick(node, now()));
                 self.replay.extend(node.take_replay());
+                self.locker.proof =
+                    node.late_proof().map(|it| it.to_json()).or(self.locker.proof.take());
             });
             if let Some(ending) = player.ending().filter(|_| !self.locker.is_over) {
                 (self.locker.is_over, self.locker.result) =
@@ -331,6 +344,10 @@ impl Racer {
                         Ending::NoQuorum(Obstacle::NotAdmitted | Obstacle::Absent(_))
                     ) {
                         verdict.summary += ". The race may have ended without you";
+                    }
+                    if matches!(ending, Ending::NoQuorum(_)) && self.scene.race.frame() <= Frame(0)
+                    {
+                        verdict.summary += NO_LINK;
                     }
                     self.locker.summary = Some(verdict.summary.clone());
                 }
@@ -595,6 +612,7 @@ impl Racer {
         self.phase = Phase::Racing(Box::new(player), Live::default());
         let locker = &mut self.locker;
         (locker.abandonment, locker.notes, locker.summary) = Default::default();
+        locker.proof.take_if(|_| locker.card.as_ref() != Some(&card));
         (locker.has_left, locker.was_turned_back) = (false, false);
         (locker.card, locker.result, locker.is_over, locker.wants_more) =
             (Some(card), None, false, false);
@@ -608,22 +626,22 @@ impl Racer {
         Booth::open(self.key.clone(), &card.roster().ok()?, &venue, hold_back, card.names().0).ok()
     }
 
-    /// There is no next race.
-    fn turn_back(&mut self, why: impl std::error::Error) -> Result<(), JsError> {
+    /// The lobby has no race for this player. One who has raced is shown that race again, with the `news`.
+    fn turn_back(&mut self, news: String, why: impl std::error::Error) -> Result<(), JsError> {
         if self.locker.card.is_none() {
             return Err(why.into());
         }
         (self.phase, self.endpoint) = (Phase::Over, None);
-        self.show_last_race(format!(", since {why}"))
+        self.show_last_race(news)
     }
 
     /// Its result may not have been saved yet.
-    fn show_last_race(&mut self, why: String) -> Result<(), JsError> {
+    fn show_last_race(&mut self, news: String) -> Result<(), JsError> {
         let Some(card) = self.locker.card.clone() else { return Ok(()) };
         (self.locker.wants_more, self.locker.was_turned_back) = (false, true);
         self.recall(&card)?;
         if let Stage::Over(verdict) = &mut self.scene.stage {
-            verdict.summary += &format!(". There is no next race{why}");
+            verdict.summary += &format!(". {news}");
         }
         Ok(())
     }

@@ -45,6 +45,21 @@ impl Files {
         }
         self.files.push(file);
     }
+
+    /// Whether more files could make them play.
+    pub fn are_too_few(&self) -> bool {
+        use BadRecording::{Invalid, NoResult, NoRoster};
+        matches!(
+            self.open(),
+            Err(NoRoster
+                | NoResult
+                | Invalid(InvalidReplay::Empty | InvalidReplay::Missing { .. }))
+        )
+    }
+
+    fn open(&self) -> Result<Rerun<Skidline>, BadRecording> {
+        Rerun::open(&self.files, |rules| Rules::from_text(rules).map(Skidline::new))
+    }
 }
 
 #[wasm_bindgen]
@@ -61,8 +76,7 @@ impl Projector {
     #[wasm_bindgen(constructor)]
     pub fn new(canvas: HtmlCanvasElement, files: Files) -> Result<Projector, JsError> {
         let picture = Picture::on(canvas)?;
-        let rerun = Rerun::open(&files.files, |rules| Rules::from_text(rules).map(Skidline::new))
-            .map_err(|it| JsError::new(&in_words(it)))?;
+        let rerun = files.open().map_err(|it| JsError::new(&in_words(it)))?;
         let star = match &rerun.race.statement.outcome {
             Outcome::Finished { ranking, .. } => ranking[0],
             Outcome::Void { cheater } => *cheater,
@@ -117,7 +131,7 @@ fn in_words(problem: BadRecording) -> String {
                 .into()
         }
         BadRecording::Invalid(InvalidReplay::Missing { .. }) => {
-            "That replay has a gap, as its player missed part of the race. Choose a rival's with it"
+            "That replay has a gap: its file is cut short, or its player missed part of the race. Choose a rival's too"
                 .into()
         }
         other => other.to_string(),
