@@ -371,10 +371,10 @@ async def a_relay_that_is_down_behind_a_front_that_holds_the_call_is_dialled_at_
 @test
 async def a_seat_outlasts_an_outage_behind_a_front_that_answers():
     hosting, _ = await race_behind_a_relay()
-    since = len(hosting.text())
+    since, calls = len(hosting.text()), []
 
     async def front(reader, writer):
-        await reader.read(4096)
+        calls.extend(time.monotonic() for _ in re.findall(rb"GET \S*/relay", await reader.read(4096)))
         writer.write(b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n")
         writer.close()
 
@@ -386,6 +386,8 @@ async def a_seat_outlasts_an_outage_behind_a_front_that_answers():
     await relay()
     await outage
     nft("delete table ip front")
+    # One that backs off may come in time by luck. Eight who don't make about a hundred calls in 3 s.
+    assert sum(it > calls[-1] - 3 for it in calls) > 32
     assert await is_back_in_time(hosting, since)
 
 
@@ -869,6 +871,36 @@ async def a_stun_server_is_found_once_its_name_can_be_looked_up():
         await until("it asks that server", lambda: select.select([stun], [], [], 0)[0])
 
 
+@test
+async def a_guest_by_the_link_keeps_its_seat_while_its_new_links_open():
+    hosting = player("host", "host", "--no-relay", "--server", await serve(), "--players=2", "--seconds=200")
+    link = await hosting.says(LINK)
+    guest = player("guest", "join", link)
+    await guest.says("Racing: 7 links")
+    since = len(hosting.text())
+    nft("table inet slow { chain out { type filter hook output priority 0; meta skgid 54 meta l4proto udp drop; }; }")
+    guest.crash()
+    await asyncio.sleep(7)
+    Program("again", "setpriv", "--regid=54", "--clear-groups", *guest.args)
+    # As long as ICE, DTLS and SCTP can take at 130 ms, with some loss.
+    await asyncio.sleep(4.5)
+    nft("delete table inet slow")
+    assert await is_back_in_time(hosting, since)
+
+
+@test
+async def a_seat_stays_for_a_rival_whose_line_takes_long_over_the_replay():
+    hosting = host("--players=2", "--seconds=3")
+    rival = await Guest(await hosting.says(LINK)).enter()
+    await rival.is_told(START)
+    rival.room += "-replay-1"
+    await Visitor.enter(rival)
+    for _ in range(60):
+        assert hosting.poll() is None, "it has gone while it was asked"
+        await rival.ask(rival.host, b"\0", bool)
+        await asyncio.sleep(0.4)
+
+
 @known_issue
 async def a_guest_by_the_link_who_restarts_gets_back_in_with_the_server_dead():
     hosting = player("host", "host", "--no-relay", "--server", await serve(), "--players=2", "--seconds=200")
@@ -964,6 +996,19 @@ async def a_second_launch_has_the_seat_of_a_frozen_guest():
     await guest.says("Racing")
     guest.send_signal(signal.SIGSTOP)
     await player("again", "join", ticket, data="guest").says("You have seat 1")
+
+
+@test
+async def a_frozen_guest_that_wakes_ends_no_race_for_the_launch_that_replaced_it():
+    ticket, guest = await a_racing_guest("--seconds=200")
+    await guest.says("Racing")
+    guest.send_signal(signal.SIGSTOP)
+    second = player("second", "join", ticket, data="guest")
+    await second.says("Racing")
+    guest.send_signal(signal.SIGCONT)
+    await until("the first has ended", lambda: guest.poll() is not None)
+    second.crash()
+    assert await player("third", "join", ticket, data="guest").says("You have seat 1|Waiting for the host") == "You have seat 1"
 
 
 @test

@@ -32,4 +32,4 @@ In `.ci/browsers`: `thumb`, which went to the lobby before; `tabs_alone`, in whi
 
 ## Cost
 The page runs the race once more at the finish, on its own thread. A tab with a rival who came by the link stays at the introducer for a minute after it, so a host's server ends that much later.
-A native seat with such a rival exits only when nobody has asked it for 2 s, which holds it for 10 s at most.
+A native seat with such a rival exits only when nobody has asked it for 2 s, which holds it for a minute at most. That was 10 s, which a thin line outlasted: `a_seat_stays_for_a_rival_whose_line_takes_long_over_the_replay` in `.ci/strangers`.

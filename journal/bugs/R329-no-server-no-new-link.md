@@ -9,7 +9,8 @@ The introducer was killed after the start, and a guest by the link was restarted
 A WebRTC link begins with an offer and an answer, and only the introducer carries those.
 
 ## What was done
-No fix was tried. To pass letters over open links would mend one link that breaks, but a restarted seat has none. It would need a second introducer, or a standing port at each rival, which a tab can't have.
+No fix was built. To pass letters over open links would mend one link that breaks, but a restarted seat has none, and a tab can take no call that it has not been told of by letter.
+So it takes a second server, and no other may be contacted unasked. A host's own server is started again within a second while the host's first process lives.
 
 ## Tests
 `a_guest_by_the_link_who_restarts_gets_back_in_with_the_server_dead` in `.ci/strangers` is expected to fail.

@@ -12,7 +12,7 @@ A browser gives a link up after 30 s without an answer, as RFC 7675 demands, and
 No fix was tried. [Letters over other links](R329-no-server-no-new-link.md) would not help a duel, which has no other. A second introducer would.
 
 ## Tests
-None yet.
+`a_link_that_is_given_up_comes_back_with_no_introducer` in `crates/webrtc/src/switchboard/tests.rs` is expected to fail.
 
 ## Cost
 None.

@@ -1,6 +1,6 @@
 # R408. A far guest by the link who comes back after 7 s is removed
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 A guest was 130 ms from its rivals and the server, and crashed. It ran `join` again after 7 s at 3% loss, or after 8 s with none, and was removed in 3 rejoins of 7. By the ticket it came back 10 times of 10, and after 5 s by the link too.
@@ -8,11 +8,12 @@ A guest was 130 ms from its rivals and the server, and crashed. It ran `join` ag
 ## Cause
 From `join` to its readmission takes 3.7 to 4.2 s by WebRTC, and 1.1 to 1.4 s by iroh. TCP, the introducer's challenge, the offer and the answer, ICE, DTLS and SCTP go one after another, and the race hears nothing until the last.
 
-## What was done
-No fix was tried. To carry a race's first datagrams in letters would save about half, but is a new kind of letter. To hold the window open for a signed offer changes a rule of the protocol.
+## Fix
+While a lost link is being made again, up to 30 of the race's datagrams go as letters, one every 150 ms (`crates/webrtc/src/switchboard/stopgap.rs`). So the seat is heard before ICE, DTLS and SCTP.
+A first link has none, or a race could start before it can run.
 
 ## Tests
-None yet.
+`a_guest_by_the_link_keeps_its_seat_while_its_new_links_open` in `.ci/strangers` holds the rejoiner's UDP back for 4.5 s.
 
 ## Cost
-None.
+A new kind of letter, which an older introducer drops. The introducer sees the headers and lengths of those datagrams. The seat may come back and drop out again before its links are open.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use skidline_kart::Bot;
 use skidline_lobby::{Card, LOBBY_WAIT};
 use skidline_net::{DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, now};
-use skidline_sync::{Config, Life, PROTOCOL_VERSION, Roster, SecretKey, Setup};
+use skidline_sync::{Config, Ending, Life, Obstacle, PROTOCOL_VERSION, Roster, SecretKey, Setup};
 use skidline_terminal::{Warnings, say, warn};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
@@ -34,6 +34,24 @@ pub struct Race<'a> {
     pub is_traced: bool,
 }
 
+/// How a process has come out of a race.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Exit {
+    /// The race is over for its seat, and the player is there for another.
+    Ready,
+    Quit,
+    /// Another launch has the seat, for which the race goes on.
+    Replaced,
+    /// It has dropped the race as in a crash, since the host has gone on to another.
+    MovedOn,
+}
+
+impl Exit {
+    pub fn ends_the_race(self) -> bool {
+        matches!(self, Exit::Ready | Exit::Quit)
+    }
+}
+
 /// For a race that is known to be on.
 pub fn never(_: &Ways, _: &Locker, _: &mut Player<Watched>, _: &mut Screen) -> Result<bool> {
     Ok(false)
@@ -48,7 +66,7 @@ pub fn run_heat(
     screen: &mut Screen,
     is_traced: bool,
     is_past: impl FnOnce(&Ways, &Locker, &mut Player<Watched>, &mut Screen) -> Result<bool>,
-) -> Result<Option<bool>> {
+) -> Result<Exit> {
     let (Heat { card, folder, .. }, roster) = (heat, heat.card.roster()?);
     ensure!(
         card.protocol() == PROTOCOL_VERSION,
@@ -62,31 +80,29 @@ pub fn run_heat(
         locker.key_lock.iter().for_each(|lock| player.hold(lock.clone()));
         is_past(ways, locker, player, screen)
     };
-    let is_still_there = run_unless(ways, race, locker.key.clone(), life, screen, is_past)?;
-    if is_still_there.is_some() {
+    let exit = run_unless(ways, race, locker.key.clone(), life, screen, is_past)?;
+    if exit.ends_the_race() {
         locker.close();
     }
-    Ok(is_still_there)
+    Ok(exit)
 }
 
 /// `life` is this process's own. It is the card's only if this process was in the lobby.
-///
-/// Returns whether the player is still there for another race.
 pub fn run(
     ways: &mut Ways,
     race: Race,
     (key, lock): (SecretKey, SeatLock),
     life: Life,
     screen: &mut Screen,
-) -> Result<bool> {
+) -> Result<Exit> {
     let hold = |_: &Ways, player: &mut Player<Watched>, _: &mut Screen| {
         player.hold(lock);
         Ok(false)
     };
-    Ok(run_unless(ways, race, key, life, screen, hold)? == Some(true))
+    run_unless(ways, race, key, life, screen, hold)
 }
 
-/// As [`run`], but `is_past` has the player first. If it says so, the race is dropped as in a crash, and that gives `None`.
+/// As [`run`], but `is_past` has the player first. If it says so, the race is dropped as in a crash.
 fn run_unless(
     ways: &mut Ways,
     race: Race,
@@ -94,7 +110,7 @@ fn run_unless(
     life: Life,
     screen: &mut Screen,
     is_past: impl FnOnce(&Ways, &mut Player<Watched>, &mut Screen) -> Result<bool>,
-) -> Result<Option<bool>> {
+) -> Result<Exit> {
     let Race { card, roster, folder, lobby_wait, called_off_at, is_traced } = race;
     let data = DataFolder::new(folder);
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
@@ -116,7 +132,7 @@ fn run_unless(
             let _the_result_stands =
                 saved.pass_on_observed(card.game(), setup, meshes, quits, observer);
         }
-        return Ok(Some(true));
+        return Ok(Exit::Ready);
     }
     say!("You have seat {seat}. The roster and the result go to {}", folder.display());
 
@@ -136,7 +152,7 @@ fn run_unless(
         // The disk has answered only at the second asking.
         Err(over @ JoinError::AlreadyOver(_)) => {
             show(&data.saved(&roster)?.ok_or(over)?);
-            return Ok(Some(true));
+            return Ok(Exit::Ready);
         }
         started => started?,
     };
@@ -146,7 +162,7 @@ fn run_unless(
     }
     if is_past(ways, &mut player, screen)? {
         player.abandon();
-        return Ok(None);
+        return Ok(Exit::MovedOn);
     }
     let (mut warnings, mut is_told) = (Warnings::default(), false);
     match &mut screen.window {
@@ -191,7 +207,12 @@ fn run_unless(
         }
     }
     ways.feed.iter().for_each(Feed::see_off);
-    Ok(Some(!screen.quit.load(Ordering::Relaxed)))
+    let replaced = Verdict::of_ending(&Ending::NoQuorum(Obstacle::Replaced), &roster, &scene.names);
+    Ok(match scene.stage {
+        Stage::Over(verdict) if verdict == replaced => Exit::Replaced,
+        _ if screen.quit.load(Ordering::Relaxed) => Exit::Quit,
+        _ => Exit::Ready,
+    })
 }
 
 /// A bot at the button, and a commentary in the terminal.

@@ -15,7 +15,7 @@ const TURN: Duration = Duration::from_millis(20);
 const LOOK: Duration = Duration::from_millis(250);
 /// The process stays until nobody has asked for so long, and no longer than the second.
 const QUIET: Duration = Duration::from_secs(2);
-const LONGEST_STAY: Duration = Duration::from_secs(10);
+const LONGEST_STAY: Duration = Duration::from_secs(60);
 
 pub struct Reel {
     swap: Arc<Mutex<Option<Swap>>>,
@@ -60,5 +60,6 @@ impl Drop for Reel {
         {
             thread::sleep(TURN);
         }
+        lock(&self.swap).take();
     }
 }

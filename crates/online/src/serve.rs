@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
+use std::sync::Weak;
 use std::thread;
 use std::time::Duration;
 
@@ -165,7 +166,7 @@ impl LinkArgs {
 
     /// Starts the host's own server again at `address`, whenever `endpoint` has lost it. It may have been killed, or
     /// have ended for want of visitors while the host was paused. If it is still there, the new one finds its port taken.
-    pub fn keep_server_up(&self, address: &str, endpoint: Endpoint) {
+    pub fn keep_server_up(&self, address: &str, endpoint: Weak<Endpoint>) {
         let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
         let (None, Some(port)) = (&self.server, port) else { return };
         let ip = self.own.listen.map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.ip());
@@ -173,7 +174,7 @@ impl LinkArgs {
         thread::spawn(move || {
             loop {
                 thread::sleep(LOOK);
-                if !endpoint.is_introduced() {
+                if endpoint.upgrade().is_some_and(|it| !it.is_introduced()) {
                     let _ = own.spawn(port).and_then(|server| Ok(server.wait_with_output()?));
                 }
             }

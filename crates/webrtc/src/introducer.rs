@@ -14,9 +14,10 @@ use axum::Router;
 use axum::body::Bytes;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::extract::{ConnectInfo, Path, State};
-use axum::http::header::{CACHE_CONTROL, HeaderValue};
+use axum::http::StatusCode;
+use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, HeaderValue};
 use axum::middleware::map_response;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use skidline_sync::PublicKey;
 use tokio::time::{interval, sleep, timeout};
@@ -69,7 +70,9 @@ impl Introducer {
     pub fn serve(self, listener: TcpListener) -> io::Result<()> {
         IceServer::check_all(&self.ice_servers)?;
         let hall = Arc::new(Hall { ice_servers: self.ice_servers, rooms: Mutex::default() });
-        let mut routes = Router::new().route("/meet/{room}", get(upgrade)).with_state(hall.clone());
+        let mut routes = Router::new()
+            .route("/meet/{room}", get(upgrade).head(sign_of_life))
+            .with_state(hall.clone());
         if let Some(folder) = self.page {
             let files = ServeDir::new(folder).precompressed_gzip();
             routes = routes.fallback_service(files).layer(map_response(revalidate));
@@ -90,6 +93,11 @@ impl Introducer {
 async fn revalidate(mut response: Response) -> Response {
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
     response
+}
+
+/// By this a page of any origin tells the introducer from a front that answers in its place.
+async fn sign_of_life() -> impl IntoResponse {
+    (StatusCode::NO_CONTENT, [(ACCESS_CONTROL_ALLOW_ORIGIN, "*")])
 }
 
 async fn upgrade(

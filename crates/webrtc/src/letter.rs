@@ -50,6 +50,8 @@ pub enum Body {
     Answer(Description),
     /// The game's own.
     Mail(Vec<u8>),
+    /// A race's, which is encrypted, while a lost link is being made again.
+    Datagram(Vec<u8>),
 }
 
 /// One end of a connection, with all the candidates that it has so far. It may be repeated.

@@ -59,8 +59,20 @@ pub mod internals {
 #[derive(Clone)]
 pub struct Station {
     shared: Arc<Shared>,
+    _alive: Arc<Alive>,
+}
+
+struct Alive {
+    shared: Arc<Shared>,
     /// The thread ends when this is dropped.
-    _alive: Arc<oneshot::Sender<()>>,
+    _leash: oneshot::Sender<()>,
+}
+
+impl Drop for Alive {
+    /// Here and not on the thread, since the process may be about to end.
+    fn drop(&mut self) {
+        lock(&self.shared.board).context.release();
+    }
 }
 
 struct Shared {
@@ -94,7 +106,7 @@ impl Station {
         std::thread::Builder::new()
             .name("webrtc".into())
             .spawn(move || runtime.block_on(dropped))?;
-        Ok(Station { shared, _alive: Arc::new(alive) })
+        Ok(Station { shared: shared.clone(), _alive: Arc::new(Alive { shared, _leash: alive }) })
     }
 
     /// For what sends nothing.

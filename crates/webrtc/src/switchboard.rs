@@ -4,6 +4,7 @@
 //! peer's link only once it is open, so no letter, old or new, can cut a link that works.
 
 mod sdp;
+mod stopgap;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use crate::allowance::Allowance;
 use crate::ice::Servers;
 use crate::letter::{Body, Description, Down, Letter, Up, encode, hello_bytes};
 use crate::{IceServer, Meeting, random};
+use stopgap::Stopgap;
 
 /// How long a call to the introducer may take. A fresh one is quicker than TCP's ever longer waits.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -121,6 +123,7 @@ struct Peer<C> {
     letters: Allowance,
     answers: Allowance,
     offers: Allowance,
+    stopgap: Stopgap,
 }
 
 struct Attempt<C> {
@@ -195,8 +198,11 @@ impl<C: Connection> Switchboard<C> {
     }
 
     pub fn send(&mut self, now: Time, to: &PublicKey, datagram: &[u8]) {
-        if let Some(peer) = self.peers.get_mut(to) {
-            peer.send(now, Some(datagram));
+        let Some(peer) = self.peers.get_mut(to) else { return };
+        peer.send(now, Some(datagram));
+        let is_opening = peer.attempt.as_ref().is_some_and(|it| it.agreed.is_some());
+        if peer.role == Role::Seat && is_opening && !peer.is_linked(now) && peer.stopgap.take(now) {
+            self.post(*to, Body::Datagram(datagram.into()));
         }
     }
 
@@ -222,6 +228,7 @@ impl<C: Connection> Switchboard<C> {
                 (from, Some(Body::Offer(offer))) => self.handle_offer(now, from, offer),
                 (from, Some(Body::Answer(answer))) => self.handle_answer(now, from, answer),
                 (from, Some(Body::Mail(bytes))) => self.deliver(Mail::Letter(from, bytes)),
+                (from, Some(Body::Datagram(bytes))) => self.handle_posted(now, from, bytes),
                 (from, None) => tracing::debug!(target: "skidline", %from, "a letter is forged"),
             },
             Ok(Down::Gone(key)) => self.deliver(Mail::Gone(key)),
@@ -323,6 +330,13 @@ impl<C: Connection> Switchboard<C> {
         self.mail.push_back(mail);
     }
 
+    fn handle_posted(&mut self, now: Time, from: PublicKey, datagram: Vec<u8>) {
+        if let Some(peer) = self.peers.get_mut(&from).filter(|it| it.role == Role::Seat) {
+            peer.stopgap.handle_posted();
+            peer.take_in(now, datagram);
+        }
+    }
+
     fn handle_offer(&mut self, now: Time, from: PublicKey, offer: Description) {
         let Some(plain) = sdp::without_candidates(&offer.sdp) else { return };
         let strangers = self.peers.values().filter(|peer| peer.role == Role::Stranger);
@@ -373,6 +387,7 @@ impl<C: Connection> Peer<C> {
             letters: LETTERS,
             answers: CONNECTIONS,
             offers: CONNECTIONS,
+            stopgap: Stopgap::default(),
         }
     }
 
@@ -397,17 +412,22 @@ impl<C: Connection> Peer<C> {
         }
     }
 
+    fn take_in(&mut self, at: Time, datagram: Vec<u8>) {
+        self.inbox.extend((datagram.len() <= MAX_DATAGRAM).then_some((at, datagram)));
+        if self.inbox.len() > MOST_WAITING {
+            self.inbox.pop_front();
+        }
+    }
+
     fn tick(&mut self, now: Time) {
         if let Some(opened) = self.attempt.take_if(|it| it.connection.is_open()) {
+            self.stopgap.handle_link();
             (self.link, self.heard) = (Some((opened.id, opened.connection)), now);
         }
         self.attempt.take_if(|it| it.agreed.is_some_and(|since| now - since > OPENING));
         while let Some((at, message)) = self.link.as_mut().and_then(|(_, it)| it.poll_message()) {
             self.heard = at;
-            self.inbox.extend(message.filter(|it| it.len() <= MAX_DATAGRAM).map(|it| (at, it)));
-            if self.inbox.len() > MOST_WAITING {
-                self.inbox.pop_front();
-            }
+            message.into_iter().for_each(|datagram| self.take_in(at, datagram));
         }
         self.link.take_if(|(_, connection)| !connection.is_open());
         if now - self.sent >= KEEP_ALIVE {

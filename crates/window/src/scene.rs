@@ -219,7 +219,8 @@ impl Verdict {
         Verdict { ranking, summary, verified: true }
     }
 
-    pub(crate) fn of_ending(ending: &Ending, roster: &Roster, names: &PerSeat<String>) -> Verdict {
+    /// How a race has ended for a seat, in words.
+    pub fn of_ending(ending: &Ending, roster: &Roster, names: &PerSeat<String>) -> Verdict {
         match ending {
             Ending::Finished(result) | Ending::Void(result) => {
                 Verdict::of_result(result, roster, names)

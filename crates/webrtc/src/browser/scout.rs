@@ -1,7 +1,7 @@
 //! Tells Firefox when not to dial the introducer.
 //!
 //! It holds each WebSocket back half as long again as the last that failed, up to a minute, but holds no HTTP request.
-//! So a request goes first, and a dial is left out if that is refused. Whenever it is in doubt, the dial is made.
+//! So a request goes first, and a dial is left out if that is refused, or answered by anything but the introducer. Whenever it is in doubt, the dial is made.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -14,8 +14,8 @@ use super::window;
 
 /// After so many losses in a row Firefox waits a second or more, which is longer than asking first takes.
 const LOSSES_BEFORE_ASKING: u32 = 6;
-/// A minute's worth. Requests may have stopped working where a socket still does.
-const MOST_LEFT_OUT: u32 = 120;
+/// Requests may have stopped working where a socket still does. These take over two minutes, in which Firefox forgets any failure.
+const MOST_LEFT_OUT: u32 = 250;
 
 #[derive(Default)]
 pub struct Scout {
@@ -71,16 +71,16 @@ impl Scout {
         self.is_refused.set(false);
         let (Ok(answer), scout) = (request(&self.url), self.clone()) else { return };
         spawn_local(async move {
-            let is_answered = answer.await.is_ok();
+            let status = answer.await.and_then(|it| Reflect::get(&it, &"status".into()));
+            let is_answered = status.is_ok_and(|it| it == 204);
             scout.is_trusted.set(scout.is_trusted.get() || is_answered);
             scout.is_refused.set(!is_answered);
         });
     }
 }
 
-/// Any answer will do, of any origin.
 fn request(url: &str) -> Result<JsFuture, JsValue> {
-    let options = r#"{"method":"HEAD","mode":"no-cors","cache":"no-store","credentials":"omit"}"#;
+    let options = r#"{"method":"HEAD","cache":"no-store","credentials":"omit"}"#;
     let fetch: Function = Reflect::get(&window(), &"fetch".into())?.dyn_into()?;
     let answer = fetch.call2(&window(), &url.into(), &JSON::parse(options)?)?;
     Ok(answer.dyn_into::<Promise>()?.into())

@@ -147,13 +147,26 @@ impl Sockets {
                 if server.url.starts_with("turn:") {
                     known.login = Some(TurnCredentials::new(&server.username, &server.password));
                 }
-                known.renew();
+                (known.ask_at, self.renew_at) = (Instant::now(), Instant::now());
             }
         }
         self.tick();
     }
 
+    /// Gives the relays back. A server would keep them for ten minutes, and count them against the quota.
+    pub fn release(&mut self) {
+        let now = self.time();
+        for mut relay in self.servers.drain(..).filter_map(|server| server.relay) {
+            let _it_may_have_run_out = relay.client.delete(now);
+            // The client spaces its requests out, and nobody will be there to repeat this one.
+            for tenth in 1..=10 {
+                run(&mut relay.client, &self.sockets, now + Duration::from_millis(100) * tenth);
+            }
+        }
+    }
+
     /// Call it while a connection is opening. The router may have another address by now, or a relay may be gone.
+    /// Only this asks for a relay, so an endpoint that never dials takes none.
     pub fn renew(&mut self) {
         if self.renew_at <= Instant::now() {
             self.renew_at = Instant::now() + RENEWAL;

@@ -370,3 +370,14 @@ fn a_released_link_outlasts_a_long_pause_of_its_other_end_but_not_a_break() {
     world.run(11_000);
     assert!(world.boards[0].peers.is_empty());
 }
+
+/// As a browser gives a link up after 30 s of silence.
+#[test]
+#[should_panic(expected = "known issue R407")]
+fn a_link_that_is_given_up_comes_back_with_no_introducer() {
+    let mut world = World::pair();
+    world.is_down = true;
+    world.context.0.borrow_mut().iter_mut().for_each(|end| end.is_broken = true);
+    world.run(25_000);
+    assert!(world.boards[0].is_linked(world.now(), &key(1).public()), "known issue R407");
+}

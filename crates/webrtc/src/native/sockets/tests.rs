@@ -82,17 +82,40 @@ fn attend(sockets: &mut Sockets, server: &UdpSocket, relayed: SocketAddr) -> boo
     is_asked
 }
 
-#[test]
-fn a_permission_that_an_outage_has_cost_is_asked_for_again() {
+/// With a relay at `relayed`, from the server that it also gives.
+fn relayed_at(relayed: SocketAddr) -> (Sockets, UdpSocket) {
     let server = UdpSocket::bind("127.0.0.1:0").unwrap();
     server.set_read_timeout(Some(Duration::from_millis(2))).unwrap();
     let mut sockets = Sockets::bind(Some([127, 0, 0, 1].into())).unwrap();
     sockets.add_server(server.local_addr().unwrap(), &"turn:ann:secret@test".parse().unwrap());
-    let [source, destination] = [1, 2].map(|it| SocketAddr::from(([198, 51, 100, it], 9)));
+    assert!(sockets.servers[0].applicant.is_none(), "it asks for a relay before it dials");
+    sockets.renew();
     assert!((0..10_000).any(|_| {
-        attend(&mut sockets, &server, source);
-        sockets.candidates().iter().any(|it| it.addr() == source)
+        attend(&mut sockets, &server, relayed);
+        sockets.candidates().iter().any(|it| it.addr() == relayed)
     }));
+    (sockets, server)
+}
+
+#[test]
+fn an_endpoint_that_is_dropped_gives_its_relay_back() {
+    use turn_client_proto::types::attribute::Lifetime;
+    let (sockets, server) = relayed_at(([198, 51, 100, 1], 9).into());
+    let endpoint = crate::Endpoint::open(SecretKey::from_seed([1; 32]), &Meeting::new("", "room"));
+    endpoint.unwrap().0.peek(|board| board.context = sockets);
+    let mut buffer = [0; 2048];
+    let mut lifetimes = std::iter::from_fn(|| {
+        let length = server.recv(&mut buffer).ok()?;
+        let lifetime = Message::from_bytes(&buffer[..length]).unwrap().attribute::<Lifetime>();
+        Some(lifetime.ok().map(|it| it.seconds()))
+    });
+    assert!(lifetimes.any(|it| it == Some(0)));
+}
+
+#[test]
+fn a_permission_that_an_outage_has_cost_is_asked_for_again() {
+    let [source, destination] = [1, 2].map(|it| SocketAddr::from(([198, 51, 100, it], 9)));
+    let (mut sockets, server) = relayed_at(source);
     let (proto, contents) = (str0m::net::Protocol::Udp, vec![7].into());
     let check = Transmit { proto, source, destination, contents };
     for time in ["at first", "after the outage"] {
