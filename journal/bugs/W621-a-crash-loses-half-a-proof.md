@@ -16,6 +16,7 @@ A witness that dies within about half a second of the second input, loses its di
 
 ## What failed
 On paper: to show the recalled claims themselves would take 400 kbit/s at every restart. To write a proof as two claims would let a cheater cut short what `replay` confirms of its void, by forking an old frame.
+`skidline race` took the replay off a killed seat's disk, so there the fix did nothing at first, in 3 of 3.
 
 ## Tests
 The row `the-only-witness-crashes` of `crates/lab/tests/bugs/table.rs`, and `a_proof_is_in_the_replay_at_once_and_the_next_process_hands_it_on` in `crates/sync/src/node/tests/forks.rs`.

@@ -1,7 +1,7 @@
 //! One seat's machine as the launcher sees it: an address, a disk, and at most one process.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Seek, SeekFrom};
 use std::net::UdpSocket;
 
 use anyhow::Result;
@@ -29,6 +29,8 @@ pub struct Station {
     kills: usize,
     /// How many `pause` faults are on.
     pauses: usize,
+    /// How much of the replay on its disk is in the race's record.
+    recorded: u64,
 }
 
 struct Process {
@@ -50,6 +52,7 @@ impl Station {
             process: None,
             kills: 0,
             pauses: 0,
+            recorded: 0,
         }
     }
 
@@ -128,6 +131,9 @@ impl Station {
             let age = file.metadata()?.modified()?.elapsed().unwrap_or_default();
             if fault.disk.forgets(age) {
                 fs::remove_file(file.path()).or_else(|_| fs::remove_dir_all(file.path()))?;
+                if file.path() == DataFolder::new(&self.orders.data).replay_path() {
+                    self.recorded = 0;
+                }
             }
         }
         if fault.new_address {
@@ -172,9 +178,8 @@ impl Station {
             let Some(mut file) = if_there(&from, File::open(&from))? else { continue };
             if kind == RaceFile::Replay {
                 let mut kept = File::options().create(true).append(true).open(folder.join(name))?;
-                io::copy(&mut file, &mut kept)?;
-                drop(file);
-                fs::remove_file(from)?;
+                file.seek(SeekFrom::Start(self.recorded))?;
+                self.recorded += io::copy(&mut file, &mut kept)?;
             } else {
                 io::copy(&mut file, &mut File::create(folder.join(name))?)?;
             }
