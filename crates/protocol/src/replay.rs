@@ -157,8 +157,11 @@ impl<H: DeserializeOwned, C: DeserializeOwned> Lines<H, C> {
         let (mut lines, mut torn) = (Lines::default(), None);
         for (text, line) in file.split(|&byte| byte == b'\n').zip(1..) {
             let malformed = |problem: String| Problem::Line(line, problem);
-            match (serde_json::from_slice(text), torn.take()) {
+            // A power cut can leave zeros in place of any blocks that were not synced. Those lines are a gap.
+            let zeros = text.iter().position(|&byte| byte == 0);
+            match (serde_json::from_slice(&text[..zeros.unwrap_or(text.len())]), torn.take()) {
                 (_, earlier) if text.is_empty() => torn = earlier,
+                (Err(error), earlier) if error.is_eof() && zeros.is_some() => torn = earlier,
                 (Ok(Line::Race(header)), _) => lines.headers.push(header),
                 (Err(error), _) if error.is_eof() => {
                     torn = Some(malformed("it is cut short".into()))

@@ -52,7 +52,12 @@ impl Rulings {
         let (log, context) =
             Log::follow(protocol, &self.log, roster).map_err(InvalidResult::UnprovedRuling)?;
         let conditions = conditions(files, &log)?;
-        let merged = MergedCells::merge(files, log.lineup(), &context)?;
+        // Another process may have gone on with the replay, past an admission that these lack. Nothing here can check its inputs.
+        let mut files = files.to_vec();
+        for file in &mut files {
+            file.live.claims.retain(|it| log.lineup().term(it.seat(), it.term()).is_some());
+        }
+        let merged = MergedCells::merge(&files, log.lineup(), &context)?;
         let play = |last| merged.play(roster.seats(), conditions.roll_rules(), last);
         let played = match play(None) {
             Err(InvalidReplay::Missing { frame, .. }) => play(Some(frame - 1)),
