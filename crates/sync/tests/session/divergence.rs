@@ -39,3 +39,16 @@ fn a_big_state_that_is_wrong_again_is_fetched() {
     assert_eq!((divergence.frame, divergence.certified.is_some()), (Frame(240), true));
     assert!(table.statement(0..4).removed.is_empty());
 }
+
+#[test]
+fn a_duellist_that_repairs_a_glitch_has_both_states_and_its_rival_neither() {
+    for seats in [2, 3] {
+        let mut table = Table::new(seats, &Config::default());
+        table.peers[0].session.game_mut().glitch = Some((Frame(350), 1));
+        table.finish(0..seats);
+        let [faulty, sound] = [0, 1].map(|at| table.peers[at].session.node().last_divergence());
+        let Divergence { own, certified, .. } = faulty.unwrap();
+        assert!(certified.as_ref().is_some_and(|right| right != own));
+        assert_eq!(sound, None);
+    }
+}

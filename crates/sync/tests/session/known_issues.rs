@@ -20,16 +20,3 @@ fn a_quorum_whose_clocks_all_stopped_ranks_nobody_last_for_giving_up() {
     table.finish(0..2);
     assert!(table.peers[0].session.ending().unwrap().result().is_none(), "known issue W312");
 }
-
-#[test]
-#[should_panic(expected = "known issue D245")]
-fn a_duellist_that_repairs_a_glitch_has_both_states() {
-    let has_both = |seats| {
-        let mut table = Table::new(seats, &Config::default());
-        table.peers[0].session.game_mut().glitch = Some((Frame(350), 1));
-        table.finish(0..seats);
-        table.peers[0].session.node().last_divergence().unwrap().certified.is_some()
-    };
-    assert!(has_both(3));
-    assert!(has_both(2), "known issue D245");
-}
