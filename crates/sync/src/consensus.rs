@@ -24,6 +24,8 @@ pub struct Consensus {
     join_requests: JoinRequests,
     /// This process began the race, or has since learned enough of it to vote.
     caught_up: bool,
+    /// When the log last gave this seat a term, to whichever process.
+    seat_given_at: Option<Time>,
     /// The word that it went by to pass that of its seat's last life.
     passed_word: Option<Frame>,
     /// The seats that have reported since they knew that this process is admitted.
@@ -44,6 +46,7 @@ impl Consensus {
             standstill: Standstill::default(),
             join_requests: JoinRequests::default(),
             caught_up: false,
+            seat_given_at: None,
             passed_word: None,
             informed: Seats::NONE,
             informed_words: PerSeat::default(),
@@ -72,6 +75,10 @@ impl Consensus {
 
     pub fn is_caught_up(&self) -> bool {
         self.caught_up
+    }
+
+    pub fn seat_given_at(&self) -> Option<Time> {
+        self.seat_given_at
     }
 
     /// Takes in a checked message that is news. Gives any naming that it completes.
@@ -118,6 +125,11 @@ impl Consensus {
         }
         for admission in &enacted.admitted {
             self.join_requests.handle_admission(admission.seat, admission.term, now);
+            // A process that gets its seat back has another's word to pass, as a new one has.
+            if admission.seat == self.me {
+                self.seat_given_at = Some(now);
+                (self.passed_word, self.informed, self.informed_words) = Default::default();
+            }
         }
         Some(enacted)
     }
