@@ -136,8 +136,6 @@ known! {
         "duellist-bursts-and-a-short-delay" => AtMost(SkipPercent, 2.0);
     a_glitch_with_slow_physics_among_three_is_repaired_within_a_second, "known issue W24":
         "glitch-with-slow-physics-among-three" => BackWithin(2, 60);
-    a_divergent_seat_with_slow_physics_among_three_is_removed, "known issue W24":
-        "divergent-with-slow-physics-among-three" => Removes(2);
     a_leave_in_a_long_cut_costs_no_result, "known issue R227":
         "a-leave-in-a-long-cut" => ResultFor(&[1]);
     a_leave_beside_a_seat_with_no_vote_costs_no_result, "known issue R228":

@@ -273,6 +273,7 @@ pub const ROWS: &[Row] = &[
     row("W24", "late-glitch-and-a-liar-of-three", &[Replays(0), Replays(1), ResultFor(&[0, 1])]),
     row("W24", "glitch-and-a-leave-at-the-finish", &[ResultFor(&[0]), Replays(0)]),
     row("W24", "last-player-is-wrong-for-a-moment", &[ResultFor(&[0]), Replays(0)]),
+    row("W24", "divergent-with-slow-physics-among-three", &[Removes(2)]),
     row("W24", "divergent-watcher-of-three", &[Removes(2)]),
     // A snapshot that is loaded stands for no state that was wrong.
     row("W30", "divergent-and-a-little-behind", &[DivergentOutAt(720)]),
