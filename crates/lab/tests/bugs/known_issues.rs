@@ -146,8 +146,6 @@ known! {
         "all-games-load-for-twelve-seconds" => ResultFor(&[0]);
     a_leaver_that_goes_deaf_does_not_wait_out_a_finished_race, "known issue R272":
         "a-leaver-goes-deaf" => OverWithin(40);
-    a_seat_that_loses_a_link_after_its_restart_costs_no_result, "known issue R303":
-        "a-restart-loses-its-second-link" => ResultFor(&[0]);
     a_crash_at_an_admission_costs_no_result, "known issue R305":
         "a-crash-at-an-admission" => ResultFor(&[0]);
     a_death_after_a_long_lobby_costs_no_result, "known issue X7":

@@ -294,6 +294,7 @@ pub const ROWS: &[Row] = &[
     row("R3", "hung-for-good-and-a-leaver", &[ResultFor(&[2, 4])]),
     row("R3", "leaver-outstays-a-hung-game", &[ResultFor(&[2])]),
     row("R3", "three-hung-games-a-leaver-and-a-cut", &[ResultFor(&[0, 3, 7])]),
+    row("R303", "a-restart-loses-its-second-link", &[ResultFor(&[0]), SettledIsFinal]),
     row("R39", "the-last-player-wins-and-quits", &[ResultFor(&[0])]),
     row("R39", "both-quit-and-one-is-behind", &[ResultFor(&[0])]),
     row("R46", "leavers-go-with-their-record", &[ResultFor(&[0])]),
