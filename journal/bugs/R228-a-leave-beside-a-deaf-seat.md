@@ -1,6 +1,6 @@
 # R228. A leaver is let go on the strength of a seat that can't vote
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 Of three, one restarted and heard nothing for 20 s, and another left. The two that were left could never admit the new process, in 5 of 5.
@@ -9,10 +9,10 @@ Of three, one restarted and heard nothing for 20 s, and another left. The two th
 After one and a half windows, `protocol/roll.rs` takes a seat that is merely heard for one that is there.
 
 ## What was done
-No fix was tried. Going by the jurors changes the roll, and so the protocol's version.
+The leaver knows who can vote, and signs that it is `Needed` until enough can. The roll then keeps it. See [the one rule for leaving](../when-a-leaver-may-go.md).
 
 ## Tests
-`a_leave_beside_a_seat_with_no_vote_costs_no_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+The R228 rows of `crates/lab/tests/bugs/table.rs`. `leavers_take_no_quorum_with_them` in `crates/model/tests/roll.rs`, and the mutant `roll_alone_counts`.
 
 ## Cost
-None.
+A new value of a mark, in version 6. Beside a seat with no vote, a leaver that is needed stays for up to a minute, and not 15 s.

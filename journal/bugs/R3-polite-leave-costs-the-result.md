@@ -11,11 +11,11 @@ The roll removed leavers after the last frame, which the log never records. And 
 ## Fix
 No leave is signed after the last frame. A leaver that the rest can't spare waits as long as they do, and 79 s at most. Since it stays, a hung game's window can run meanwhile, and the rule by which that game went early is deleted.
 
-One case is open. A hung game's node signs on for up to 3.5 s. The roll lets leavers go by those inputs, and the rest are then no quorum. That is a crash just after a leave, but for its cause. To hold every leave back for two checkpoints would mend it, and was not tried.
+A hung game's node signs on for up to 3.5 s, and the roll let leavers go by those inputs. The node now reports after 0.4 s that its game does not answer, and [no leaver counts on it](../when-a-leaver-may-go.md).
 
-Another is the cost of [W20](W20-quit-while-out.md)'s fix: among three, one quits while it is out, and another dies at the finish.
+Two cases are open. One is the cost of [W20](W20-quit-while-out.md)'s fix: among three, one quits while it is out, and another dies at the finish. The finish needs the record of that removal first, and the two that it leaves are no quorum. Only one ruling for both would mend it, which was not tried.
 
-A third has no fix. One of eight leaves, and three liars stop helping just afterwards. It had counted on them and goes, and four are no quorum: 3 of 3 real races of `three-liars-and-a-leaver`.
+The other has no fix. One of eight leaves, and three liars stop helping just afterwards. It had counted on them and goes, and four are no quorum: 3 of 3 real races of `three-liars-and-a-leaver`.
 It could stay for longer, but the liars would then wait until its leave is recorded, and four of seven are no quorum either ([X2](X-no-fix.md)).
 
 ## Tests

@@ -5,6 +5,7 @@
 //! runs of a large one. Both take it that the log is agreed, which is what a [`check::Vote`] checks.
 //! A fourth, [`check::turn`], covers every order of one peer's halts. [`check::release`] samples when frames go to the
 //! game, by a [`check::Design`]: today's, or one with rules that the library has yet to get.
+//! [`check::leave`] covers when leavers may go.
 //!
 //! The rest have clocks, and a [`check::Field`] with any minority of liars. [`check::agree`] and
 //! [`check::decide`] sample one ruling, and [`check::race`] a stretch of a race.

@@ -286,3 +286,12 @@ fn complaining_of_every_silent_seat_keeps_no_claim() {
     damaged(name, || race(Field::of(4).liars(1).after_an_outage().settling(), 0..1000))
         .assert_sound(&[]);
 }
+
+mutants! {
+    roll_alone_counts breaks LeavesKeepAQuorum in leaves;
+    leavers_count_on_leavers breaks LeavesKeepAQuorum in leaves;
+}
+
+fn leaves(_: Claim) -> Findings {
+    check::leave(6)
+}

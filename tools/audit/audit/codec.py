@@ -132,7 +132,7 @@ MARK_FIELDS = dict(
     unheard=SEATS,
     expired=SEATS,
     ready=TERMS,
-    stance=enum(racing=None, leaving=None),
+    stance=enum(racing=None, leaving=None, needed=None),
     state=raw(4),
     extra_delay=U8,
 )
@@ -210,7 +210,7 @@ REPORT = struct(
     needs=raw(2),
     decided=U32,
     digest=raw(4),
-    flags=row(U8, U8, SEATS, SEATS, SEATS),
+    flags=row(U8, U8, U8, SEATS, SEATS, SEATS),
     heard=SEATS,
     highest=FRAME,
     behind=per_seat(U32),

@@ -1,7 +1,7 @@
 """Reads the packed parts of protocol.md, into the form that their plain encodings have."""
 
 NO_CHAIN = "00" * 12
-STANCES = ["racing", "leaving"]
+STANCES = ["racing", "leaving", "needed"]
 BLANK_MARK = dict(
     deadlines="00" * 8,
     lacked=0,
@@ -57,10 +57,10 @@ class Bits:
         behind = [self.number(2) for _ in range(count)] + [0] * (8 - count)
         transit, rise, spread = self.bits(16), self.number(1, 255), self.unless(0, self.bits, 8)
         height, redundancy, decided = self.number(1), self.number(1, 4), self.number(2)
-        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 5, 2**count - 1, []
+        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 6, 2**count - 1, []
         if self.bits(1):
-            need, waited, is_partial = self.number(1, 3), self.unless(0, self.bits, 8), self.bits(1)
-            sets = [waited, is_partial] + [self.unless(0, self.seats) for _ in range(3)]
+            need, waited, is_partial = self.number(1, 4), self.unless(0, self.bits, 8), self.bits(1)
+            sets = [waited, is_partial, self.unless(0, self.bits, 8)] + [self.unless(0, self.seats) for _ in range(3)]
             heard, terms = self.unless(heard, self.seats), self.unless(terms, self.terms)
         timing = transit.to_bytes(2, "little") + bytes([rise, spread])
         unread = dict(timing=timing.hex(), needs=bytes([need, redundancy]).hex(), decided=decided, flags=sets)
@@ -95,7 +95,7 @@ class Bits:
         readers = {name: (self.seats,) for name in before} | {
             "deadlines": (self.deadlines, before["deadlines"]),
             "ready": (self.terms,),
-            "stance": (lambda: STANCES[self.number(1, 1)],),
+            "stance": (lambda: STANCES[self.number(1, 2)],),
             "state": (self.raw, 4),
             "extra_delay": (self.number, 2, 255),
         }

@@ -154,12 +154,12 @@ class Roll:
     def release_leavers(self, frame, counted):
         for seat in sorted(self.members):
             place, rest = self.places[seat], self.members - {seat}
-            if place.left is None and place.says["stance"] == "leaving":
+            if place.left is None and place.says["stance"] != "racing":
                 place.left = frame + 1
             if place.left is not None and (waited := frame + 1 - place.left) >= LEAVERS_STAY:
                 heard = {other for other in rest if self.places[other].unheard == 0}
                 there = heard if 2 * waited // 3 > WINDOW_WITH_TRANSIT else counted & rest
-                if rest and len(there) >= QUORUM[len(rest)]:
+                if rest and len(there) >= QUORUM[len(rest)] and place.says["stance"] != "needed":
                     self.remove(seat, frame, "left")
 
     def charge(self, frame, blame):

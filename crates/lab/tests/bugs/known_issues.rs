@@ -89,8 +89,6 @@ known! {
         "the-only-go-between-leaves" => ResultFor(&[1, 4]);
     a_leave_beside_three_liars_costs_no_result, "known issue R3":
         "three-liars-and-a-leaver" => ResultFor(&[0]);
-    a_leave_just_after_games_have_hung_costs_no_result, "known issue R3":
-        "leavers-just-after-three-games-hang" => ResultFor(&[0]);
     a_quit_while_out_and_a_death_at_the_finish_cost_three_no_result, "known issue R3":
         "quits-while-out-and-a-crash-at-the-finish" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
@@ -136,12 +134,6 @@ known! {
         "duellist-bursts-and-a-short-delay" => AtMost(SkipPercent, 2.0);
     a_glitch_with_slow_physics_among_three_is_repaired_within_a_second, "known issue W24":
         "glitch-with-slow-physics-among-three" => BackWithin(2, 60);
-    a_leave_in_a_long_cut_costs_no_result, "known issue R227":
-        "a-leave-in-a-long-cut" => ResultFor(&[1]);
-    a_leave_beside_a_seat_with_no_vote_costs_no_result, "known issue R228":
-        "a-leave-beside-a-deaf-seat" => ResultFor(&[1]);
-    a_winners_leave_in_the_losers_hitch_costs_no_result, "known issue R229":
-        "a-leave-in-the-losers-hitch" => ResultFor(&[0]);
     games_that_all_load_for_twelve_seconds_race_on, "known issue R271":
         "all-games-load-for-twelve-seconds" => ResultFor(&[0]);
     a_leaver_that_goes_deaf_does_not_wait_out_a_finished_race, "known issue R272":

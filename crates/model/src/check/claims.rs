@@ -48,6 +48,10 @@ pub enum Claim {
     TimelyInputsCount,
     /// A seat that declares an extra delay is waited for no longer than it could be without.
     DelayGainsNothing,
+    /// Those who can vote are a quorum after any leaver has gone, if they were before.
+    LeavesKeepAQuorum,
+    /// Every leaver goes, if those who stay are a quorum without the leavers.
+    SpareLeaversGo,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

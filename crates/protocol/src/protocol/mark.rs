@@ -66,6 +66,8 @@ pub enum Stance {
     Racing,
     /// Its player has left. It races on with idle inputs until it can be spared.
     Leaving,
+    /// The same, while it knows that too few of those who stay can vote. The roll can't see that.
+    Needed,
 }
 
 impl Mark {

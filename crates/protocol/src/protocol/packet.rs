@@ -186,13 +186,15 @@ pub struct Report {
     pub terms: Terms,
 }
 
-/// What a new process can't know, and takes over from the others.
+/// What has come of the sender's past, which others can't know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Legacy {
     /// How many seconds more than in a calm race some peer may have waited for progress.
     pub waited: u8,
     /// The sender is itself new, and may hold less than its last life gave its word on.
     pub is_partial: bool,
+    /// The whole seconds of its own patience that the sender has used up.
+    pub spent: u8,
 }
 
 impl Report {
@@ -246,6 +248,8 @@ pub enum Need {
     Nothing,
     /// Its player has left, and it stays only while the rest need it.
     Leave,
+    /// Its game does not answer, so it can vote on no later frame.
+    Game,
 }
 
 /// The last frame held of each stream, as the highest and how far each is behind that.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Facts;
-use super::ending::is_deserted;
+use super::leaving::is_deserted;
 use crate::{Abandonment, Account, Ending, Frame};
 
 /// The record that is due: when the race ends for want of a quorum, or as soon as its player has left

@@ -88,7 +88,7 @@ fn report(need: Need, redundancy: Redundancy) -> Report {
         redundancy,
         decided: 11,
         digest: Bytes([12; _]),
-        legacy: Legacy { waited: 1, is_partial: true },
+        legacy: Legacy { waited: 1, is_partial: true, spent: 3 },
         relays: Relays { needed, standby },
         unanchored,
         heard,

@@ -99,13 +99,14 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
         heard: Seats::first(count as usize),
         ..Report::default()
     };
-    let needs = [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave];
+    let needs = [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave, Need::Game];
     coder.unless(usual, it, |coder, it| {
         Some(Report {
             need: coder.one_of(&needs, it.need)?,
             legacy: Legacy {
                 waited: coder.unless(0, it.legacy.waited, |coder, waited| coder.bits(8, waited))?,
                 is_partial: coder.bits(1, u8::from(it.legacy.is_partial))? == 1,
+                spent: coder.unless(0, it.legacy.spent, |coder, spent| coder.bits(8, spent))?,
             },
             relays: Relays {
                 needed: coder.unless(Seats::NONE, it.relays.needed, seats)?,
@@ -174,7 +175,7 @@ fn spans<C: Coder, T: Copy + Default>(
 
 /// Only its changes, since a stall changes one field in nearly every frame.
 fn mark<C: Coder>(coder: &mut C, before: Mark, it: Mark) -> Option<Mark> {
-    let stances = [Stance::Racing, Stance::Leaving];
+    let stances = [Stance::Racing, Stance::Leaving, Stance::Needed];
     Some(Mark {
         deadlines: coder.unless(before.deadlines, it.deadlines, |coder, it| {
             deadlines(coder, before.deadlines, it)

@@ -134,7 +134,7 @@ fn a_report_is_thirteen_bytes_in_a_calm_race_and_loses_nothing_in_any() {
         height: u32::MAX,
         need: Need::Leave,
         redundancy: Redundancy::Double,
-        legacy: Legacy { waited: 2, is_partial: true },
+        legacy: Legacy { waited: 2, is_partial: true, spent: 3 },
         relays: Relays { needed: seats("2"), standby: seats("3") },
         unanchored: seats("4"),
         heard: seats("5"),
