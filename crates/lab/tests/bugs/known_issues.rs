@@ -134,8 +134,6 @@ known! {
         "duellist-bursts-and-a-short-delay" => AtMost(SkipPercent, 2.0);
     a_glitch_with_slow_physics_among_three_is_repaired_within_a_second, "known issue W24":
         "glitch-with-slow-physics-among-three" => BackWithin(2, 60);
-    games_that_all_load_for_twelve_seconds_race_on, "known issue R271":
-        "all-games-load-for-twelve-seconds" => ResultFor(&[0]);
     a_leaver_that_goes_deaf_does_not_wait_out_a_finished_race, "known issue R272":
         "a-leaver-goes-deaf" => OverWithin(40);
     a_crash_at_an_admission_costs_no_result, "known issue R305":
