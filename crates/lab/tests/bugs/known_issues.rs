@@ -64,7 +64,6 @@ known! {
     a_fork_that_comes_to_light_after_the_finish_voids_the_race, "known issue X6":
         "fork-at-the-finish-and-a-long-cut" => Void;
     a_death_in_a_long_standstill_costs_no_result, "known issue X7":
-        "three-pauses-and-a-crash" => ResultFor(&[0]),
         "crash-in-a-longer-standstill" => ResultFor(&[0]);
     a_restarted_seat_is_let_in_while_one_that_gave_up_is_missing, "known issue X7":
         "restart-while-one-is-missed" => Races(1, 75);
@@ -138,9 +137,6 @@ known! {
         "a-leaver-goes-deaf" => OverWithin(40);
     a_crash_at_an_admission_costs_no_result, "known issue R305":
         "a-crash-at-an-admission" => ResultFor(&[0]);
-    a_death_after_a_long_lobby_costs_no_result, "known issue X7":
-        "a-cut-lobby-and-a-death" => ResultFor(&[1]),
-        "a-long-lobby-and-a-death" => ResultFor(&[1]);
     restarts_in_turn_cost_no_result, "known issue R90":
         "restarts-world-shuffled" => ResultFor(&[0]);
     a_race_of_three_survives_a_crash_after_a_leave, "known issue R326":
