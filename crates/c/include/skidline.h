@@ -91,7 +91,7 @@ typedef enum {
   SKIDLINE_EVENT_KIND_NOT_ADMITTED,
   // None of those four holds any longer, nor UNDECIDED.
   SKIDLINE_EVENT_KIND_UNBLOCKED,
-  // A quorum is in touch, but has certified nothing for 13 s or so.
+  // A quorum is in touch, but has certified nothing for 13 s or so. ABSENT follows for each seat that it waits for.
   SKIDLINE_EVENT_KIND_UNDECIDED,
 } SkidlineEventKind;
 

@@ -37,7 +37,7 @@ pub enum EventKind {
     NotAdmitted,
     /// None of those four holds any longer, nor UNDECIDED.
     Unblocked,
-    /// A quorum is in touch, but has certified nothing for 13 s or so.
+    /// A quorum is in touch, but has certified nothing for 13 s or so. ABSENT follows for each seat that it waits for.
     Undecided,
 }
 
@@ -61,6 +61,10 @@ impl Event {
                 (EventKind::OtherSettings, seats, NO_FRAME)
             }
             Blocked(Some(Obstacle::Absent(seats))) => (EventKind::Absent, seats, NO_FRAME),
+            Blocked(Some(Obstacle::Stuck(seats))) => {
+                let causes = [Obstacle::Undecided, Obstacle::Absent(seats)];
+                return causes.iter().flat_map(|&it| Event::all_of(&Blocked(Some(it)))).collect();
+            }
             Blocked(Some(Obstacle::Diverged { frame, seats })) => {
                 (EventKind::OutOfSync, seats, frame.0)
             }

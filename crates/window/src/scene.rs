@@ -189,6 +189,7 @@ fn in_words(obstacle: Obstacle, names: &PerSeat<String>) -> String {
     match obstacle {
         Obstacle::Settings { setting, seats } => format!("For {}, {setting} differs", who(seats)),
         Obstacle::Absent(seats) => format!("Too few in touch without {}", who(seats)),
+        Obstacle::Stuck(seats) => format!("Waiting for {}", who(seats)),
         Obstacle::Diverged { seats, .. } => format!("Out of sync with {}", who(seats)),
         Obstacle::Replaced => "You are racing in another window".into(),
         Obstacle::NotAdmitted => "Too few players are left to let you in".into(),

@@ -82,8 +82,6 @@ known! {
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
         "new-process-hears-too-few" => ResultFor(&[1]),
         "one-of-three-stops-as-another-is-let-in" => Checked;
-    a_race_that_a_quorum_cannot_move_names_who_holds_it_up, "known issue R48":
-        "restart-beside-a-liar-of-four" => ToldWho(0);
     the_leave_of_the_only_go_between_costs_no_result, "known issue D83":
         "the-only-go-between-leaves" => ResultFor(&[1, 4]);
     a_leave_beside_three_liars_costs_no_result, "known issue R3":

@@ -30,6 +30,8 @@ pub enum Obstacle {
     },
     /// A quorum is in touch, but has certified nothing for 13 s, or for 3 s more than a longer rejoin window.
     Undecided,
+    /// The same, for want of these seats as far as this peer can tell. It is no proof that they are at fault.
+    Stuck(Seats),
 }
 
 /// Something that every peer must have the same.
@@ -58,6 +60,7 @@ impl fmt::Display for Obstacle {
                 write!(f, "{setting} differs from that of").map(|()| seats)
             }
             Obstacle::Absent(seats) => write!(f, "no quorum without").map(|()| seats),
+            Obstacle::Stuck(seats) => write!(f, "the race is waiting for").map(|()| seats),
             Obstacle::Diverged { frame, seats } => {
                 write!(f, "the state at frame {frame} differs from that of").map(|()| seats)
             }
