@@ -1,6 +1,6 @@
 # R271. If every game loads for 12 s, all leave
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 Every game's thread was busy for the same 12 s in mid-race. All ended `left`, with no result.
@@ -9,10 +9,10 @@ Every game's thread was busy for the same 12 s in mid-race. All ended `left`, wi
 A node takes a game that is gone for longer than the rejoin window for one that has left, whatever the others do.
 
 ## What was done
-No fix was tried.
+A busy game gives up its seat only once the race has run for a window without it (`policy/ending.rs::has_game_forfeited`). So it fares as a paused process does.
 
 ## Tests
-`games_that_all_load_for_twelve_seconds_race_on` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+The R271 rows of `crates/lab/tests/bugs/table.rs`.
 
 ## Cost
-None.
+If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s.

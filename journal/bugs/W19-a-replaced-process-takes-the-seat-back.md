@@ -1,6 +1,6 @@
 # W19. A process that had been replaced took the seat back
 
-**State:** fixed, but for a second launch on another machine, or beside a frozen game, while the seat is out or in a blip. **Found by:** a tester, and a review.
+**State:** fixed, unless the second launch is still heard after it has been admitted. **Found by:** a tester, and a review.
 
 ## How it showed
 A player was paused, launched again, and raced on. The old process woke. At the new one's first blip the log admitted the old one again, and closing that ranked the player last.
@@ -9,20 +9,31 @@ A player was paused, launched again, and raced on. The old process woke. At the 
 Any process that was not admitted asked for the next term, and a request was granted whenever the seat's stream stopped, however old it was.
 
 ## Fix
-A process that has had a term never asks again. It ends with `Obstacle::Replaced`. A request is proposed only while its maker is heard, so that one which has died since puts no live process out.
+A process that has had a term does not ask again while its successor is heard. It ends with `Obstacle::Replaced`. A request is proposed only while its maker is heard, so that one which has died since puts no live process out.
 
 That still took a request which had just come for one which had just been made. A liar could hold back that of a second launch, long closed, and end the first process with it at its next blip, or at any time as a round's leader.
 Now every voter needs a sign of life that can't be held back. It hears that life in place of the stream, or more voters do than can be liars. Or else the new process has signed a `Presence` with a log in which its seat is already out, and the seat has not raced since.
 
 On one machine a second launch is now [kept out by a lock](../seat-lock.md) before it sends anything. These rules hold wherever that does not.
 
+No voter can refuse a launch that dies between its request and the ruling. So the replaced process now sees whether its successor lives (`policy/succession.rs`). It falls silent, since two processes of a seat take each other's place on every link.
+If the successor lives, the members write to that one, or report hearing it, and the first ends at once. If for half a window they write to the first and hear nobody, it asks again.
+
+| option | why not, or why |
+|---|---|
+| Ask again if the successor signs nothing | One that fetches a big snapshot signs nothing for over 8 s. |
+| Go on talking while it waits | Each datagram starts the successor's links afresh, and the members then report hearing nobody. |
+| Come back as a new life | Every part of the node would have to be made anew beside a game that runs on. |
+| **Listen, and come back as the same life** | It still knows all that it has signed. Like a new one it must pass its successor's word, and no halt from before may count. |
+
 ## Tests
 `a_process_that_was_replaced_ends_and_does_not_ask_for_the_seat_back` and `the_request_of_a_process_that_has_died_since_puts_no_live_one_out` in `crates/sync/src/node/tests/ending.rs`.
 `a_request_that_a_liar_has_held_back_puts_no_live_process_out` and the three after it there show the second fix. They show what is proposed and accepted, and no whole race.
-`a_second_launch_that_died_while_its_seat_was_out_puts_no_live_process_out` is expected to fail, and so is `a_second_launch_that_was_closed_in_a_blip_puts_no_live_process_out`.
+`a_second_launch_that_died_while_its_seat_was_out_puts_no_live_process_out` is expected to fail, and so is `a_second_launch_that_was_closed_in_a_blip_puts_no_live_process_out`: the first process is still put out, for half a window.
+`crates/sync/tests/session/succession.rs` has whole races in which it comes back, and in which it leaves alone a successor that races, has a blip of 4 s, or waits 10 s for a snapshot.
 
 ## Cost
-If the new process dies too, waking the old one no longer helps: the player has to launch a third. The old one signs a record of abandonment, which the result overrides.
+If the new process dies after the old one has ended, the player has to launch a third. The old one signs a record of abandonment, which the result overrides.
 A second launch beside a process that still races gets the seat at that one's first blip. The later launch wins, and the earlier says so.
 A new process that few of the others hear is let in only after its seat's suspension is in the log, and its next `Presence` has come, up to 375 ms later. A liar that has stopped racing can spoil one more round of a vote.
 
@@ -49,5 +60,4 @@ The same tester had the first process stop up to 0.35 s before the close, and th
 Going by a `Presence`'s `due` would not do: a liar that is a new process's only link can tell it any frame. To demand only that a voter hears the life lets a liar show one to each leader alone, and so block every ruling. So later leaders put such an admission last.
 When the first leader did too, `restarts-between-two-standstills` left two seats out on 2 seeds of 40.
 
-What is left can't be refused. A launch that asks while its seat is out, or in a blip, looks just like an honest restart, and may die at any moment before the ruling. Only the first process could mend that, by asking again when its successor stays silent,
-and it can't tell a dead successor from one in a blip, which is how this bug began.
+What is left: a second launch that is heard after its admission is the player's process. If it dies then, that is a crash, and if it was closed politely, a leave. And one liar that reports hearing a dead successor makes the first process end, as it did before.

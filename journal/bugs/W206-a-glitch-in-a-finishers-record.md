@@ -19,7 +19,7 @@ Among three, a voter needs that place to follow from a checkpoint that is borne 
 | **That, but a leave before anyone has crossed goes by a checkpoint up to 240 frames older** | An honest leaver that has crossed stays for that long, so that checkpoint has its crossing. |
 
 ## What is left
-A finisher that leaves sooner than that, because it cheats or because the glitch is its own and hid every crossing, can still be recorded with no place if a liar agrees. That costs only the leaver. A duel is as [W24](W24-a-glitch-that-nobody-contradicts.md) left it.
+The leaver's own glitch could hide every crossing, so for its own vote it waits for the next checkpoint. A finisher that leaves before its run-out can still be recorded with no place if the one honest voter's state hides that crossing too. That costs only the leaver. A duel is as [W24](W24-a-glitch-that-nobody-contradicts.md) left it.
 
 ## Tests
 The W206 row of `crates/lab/tests/bugs/table.rs` failed on 4 seeds of 20, the first among them, and now on none.
