@@ -59,8 +59,8 @@ class Bits:
         height, redundancy, decided = self.number(1), self.number(1, 4), self.number(2)
         digest, need, sets, heard, terms = self.raw(4), 0, [0] * 6, 2**count - 1, []
         if self.bits(1):
-            need, waited, is_partial = self.number(1, 4), self.unless(0, self.bits, 8), self.bits(1)
-            sets = [waited, is_partial, self.unless(0, self.bits, 8)] + [self.unless(0, self.seats) for _ in range(3)]
+            need, waits, is_partial = self.number(1, 4), self.unless(0, self.bits, 16), self.bits(1)
+            sets = [waits >> 8, is_partial, waits & 255] + [self.unless(0, self.seats) for _ in range(3)]
             heard, terms = self.unless(heard, self.seats), self.unless(terms, self.terms)
         timing = transit.to_bytes(2, "little") + bytes([rise, spread])
         unread = dict(timing=timing.hex(), needs=bytes([need, redundancy]).hex(), decided=decided, flags=sets)

@@ -103,11 +103,7 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
     coder.unless(usual, it, |coder, it| {
         Some(Report {
             need: coder.one_of(&needs, it.need)?,
-            legacy: Legacy {
-                waited: coder.unless(0, it.legacy.waited, |coder, waited| coder.bits(8, waited))?,
-                is_partial: coder.bits(1, u8::from(it.legacy.is_partial))? == 1,
-                spent: coder.unless(0, it.legacy.spent, |coder, spent| coder.bits(8, spent))?,
-            },
+            legacy: legacy(coder, it.legacy)?,
             relays: Relays {
                 needed: coder.unless(Seats::NONE, it.relays.needed, seats)?,
                 standby: coder.unless(Seats::NONE, it.relays.standby, seats)?,
@@ -118,6 +114,14 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
             ..usual
         })
     })
+}
+
+fn legacy(coder: &mut impl Coder, it: Legacy) -> Option<Legacy> {
+    let [waited, spent] =
+        coder.unless([0; 2], [it.waited, it.spent], |coder, [waited, spent]| {
+            Some([coder.bits(8, waited)?, coder.bits(8, spent)?])
+        })?;
+    Some(Legacy { waited, spent, is_partial: coder.bits(1, u8::from(it.is_partial))? == 1 })
 }
 
 fn sequel(coder: &mut impl Coder, it: &Sequel) -> Option<Sequel> {
