@@ -15,6 +15,7 @@ on the frames that the last life had a hand in (`policy/proposals.rs::lacks_witn
 At first one other member was enough. Among six or more, the last two could then vouch for each other and be replaced together. Now the witnesses must be more than the members less a quorum, so that one of them votes on whichever admission comes next.
 
 ## What is left
+While the last life is still heard, one witness does. Its word goes on, so far members never caught up with it, and no admission came.
 The rule does not wait if leavers and new processes make up the quorum, since their word may never come. Nor does it cover a frame that a suspended seat settled without its own word getting out.
 
 ## Tests
