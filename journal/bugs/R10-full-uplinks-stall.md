@@ -18,6 +18,7 @@ If a quorum is linked only through a seat whose uplink is full, and a liar loads
 
 ## What was tried
 Sending old inputs and pieces to a racer only at beats changed nothing (4.4%). A cushion that jumps when it keeps being passed gave 3.5%, against the test's 2%. Neither was kept.
+Sending to those who ask for many relays last gave 4.5%, letting a racer's bulk queue for half a beat 4.1%, and both 4.4%, against 3.7% in the same three races.
 
 ## Tests
 `asking_for_everything_overfills_no_uplink` in `crates/lab/tests/liars/attacks.rs`, with its limit unchanged, is expected to fail. So are R10 in `crates/lab/tests/bugs/known_issues.rs`, and `gluttons_get_only_the_idle_time_of_a_thin_uplink` in `crates/watch/tests/watch/uplink.rs`.

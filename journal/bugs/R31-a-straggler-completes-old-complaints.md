@@ -1,6 +1,6 @@
 # R31. Steady seats were struck for a stall that was long over
 
-**State:** fixed in part. **Found by:** the search.
+**State:** fixed. **Found by:** the search.
 
 ## How it showed
 Two seats were put out for 6 frames, almost 2 s after their links had come back.
@@ -20,5 +20,5 @@ None that was measured.
 
 ## What failed
 The search found a second way: a removal made the quorum smaller, and so completed complaints from 7 s before (`old-complaints-and-a-smaller-quorum`, 8 seeds of 8). A removal now completes only those of the present checkpoint.
-It can still do so for a stall that ended since that checkpoint. That puts a seat out for about 5 frames. `fresh-complaints-and-a-smaller-quorum` shows it on 8 seeds of 8, with a checkpoint every 6 s, and is expected to fail in `known_issues.rs`.
-At the usual 2 s there is little time for it, and no race that was tried showed it on most seeds.
+That left a stall that ended since that checkpoint: `fresh-complaints-and-a-smaller-quorum`, on 8 seeds of 8. Such complaints are now completed only by a voter that is stalled, at the removal or at any later beat: 0 of 20.
+At first any stalled peer did so, and the leaver itself, whose frames had stopped, named both seats. A second stall in the same interval can still complete them.

@@ -19,10 +19,12 @@ It fails on 1 of 200, and `never-in-time-for-long`, which was an expected failur
 A server of a false piece is no longer told that a snapshot is needed. In 8 races the seat was then back in 5.9 s in the median, where 12 took 14.6 s before. With no bad snapshots it is 5.5 s.
 This stops only a cheater that answers what it is asked. One that fills the line unasked is a flood, which no program can stop: [X9](X-no-fix.md).
 
-## Still open
-- `put-out-once-at-180-ms`, from the search: a seat is 183 ms from three of seven, and right at the allowance from three more, so it takes no extra delay. It is put out by its budget and stays out, on 38 seeds of 40.
+## Fixed later
+- `put-out-once-at-180-ms`, from the search: a seat is 183 ms from three of seven, and right at the allowance from three more, so it takes no extra delay. It is put out by its budget and stays out, on 38 seeds of 40. Since [R640](R640-just-too-far.md) it gets back, on 20 of 20.
   In `put-out-once-at-174-ms`, also from the search, such a seat took a delay only after 5 s on the bench, on 2 seeds of 8. That is mended, since a seat that is out goes by its usual round trips.
-- `slow-catch-up-on-a-narrow-line`: a seat loads a snapshot only when it is two intervals behind. With an interval of 6 s it fetches 13 s of inputs over 600 kbit/s instead, and is back after 5.6 s or more. With the default interval it is in time.
+- `slow-catch-up-on-a-narrow-line`: a seat loads a snapshot only when it is two intervals behind. With an interval of 6 s it fetches 13 s of inputs over 600 kbit/s instead, and is back after 5.6 s or more. With the default interval it is in time. Since [R233](R233-a-stick-never-catches-up.md) it is back in 4.5 s.
+
+## Still open
 - `probation-on-a-far-clumpy-line`: at 165 to 187 ms one way, with clumps, the most extra delay is not enough for the deadline of its probation, which lasts for 16 s. It shows on 10 seeds of 200, and its test tries them until one does. To ask less of it there cleared both of those among the first 40, but that deadline is what it would race under, so its inputs would be dropped instead.
 
 ## Tests

@@ -24,7 +24,12 @@ Still open, and not traced: among three with one seat 1.3 s away, which the fixe
 
 Also open, with nothing tried: in `downlink-stays-full` a seat with a downlink of 1 Mbit and a queue of 1 s signs late, and loses 35 inputs, over 2 s after a download of 0.25 s. The search found it.
 
-The search last found `longer-delay-on-heavy-jitter`: with 75 ms of jitter on every link, a steady seat takes an extra delay, on 4 seeds of 8. No fix was tried. Nor for `rejoins-beside-half-snapshots`, which a tester found, in 3 of 16 real races, and nobody has traced.
+The search last found `longer-delay-on-heavy-jitter`: with 75 ms of jitter on every link, a steady seat took an extra delay, on 4 seeds of 8. Four or five such links can all be quiet by chance, so a gap now counts as 2 frames less there: 0 of 20.
+
+In `rejoins-beside-half-snapshots`, which a tester found in 3 of 16 real races, a new process lost inputs just after it was taken back. That is now 0 of 60. Each of the first two steps alone left 3 or 4 of 20, and both left 2.
+- It stopped signing when a lump of its backlog put the physics behind again, though the others were already vouching for it. Once it has begun, it may now be a second behind.
+- It could learn the others' clocks from the last 64 frames of a backlog. That is now 4.
+- It signed 70 ms late. While it caught up, its clock's ceiling undid each jump, and after a jump a clock listens to nobody for 250 ms. One that a bound has moved now listens at once.
 
 A tester saw one more such loss, once, in `tools/audit/run --races 32 --deck standard --seed 61`: three seats with uplinks of 1 Mbit came back from a cut, and one lost 8 inputs. The simulator held in 24 of 24, and it is not traced.
 

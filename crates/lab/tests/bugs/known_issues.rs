@@ -95,12 +95,8 @@ known! {
     a_liar_whose_word_a_new_process_cannot_match_costs_no_result, "known issue R22":
         "a-restart-beside-a-last-gasp" => ResultFor(&[1]),
         "two-restarts-in-turn-beside-a-black-hole" => ResultFor(&[3]);
-    a_seat_at_180_ms_that_is_put_out_gets_back_in, "known issue R7":
-        "put-out-once-at-180-ms" => Checked;
     no_seat_is_too_far_to_pass_its_probation, "known issue R7":
         "probation-on-a-far-clumpy-line" => Checked;
-    a_seat_that_rejoins_beside_liars_loses_no_input, "known issue R8":
-        "rejoins-beside-half-snapshots" => Checked;
     a_far_duel_keeps_its_pace, "known issue W17":
         "a-duel-at-180-ms" => AtMost(StallPercent, 18.0);
     slow_physics_among_three_outlasts_a_death, "known issue W24":
@@ -109,8 +105,6 @@ known! {
         "a-slow-repair-beside-a-liar-of-three" => Checked;
     physics_that_is_wrong_twice_running_stays_out_of_the_result, "known issue W24":
         "wrong-twice-at-the-finish" => Replays(0);
-    heavy_jitter_gives_a_steady_seat_no_longer_delay, "known issue R8":
-        "longer-delay-on-heavy-jitter" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
         "put-out-among-three" => Checked;
     withholders_at_the_start_put_no_steady_seat_out, "known issue R8":
@@ -125,8 +119,6 @@ known! {
         "quorum-behind-a-full-relay" => ResultFor(&[0]);
     a_fork_in_datagrams_that_are_too_old_to_read_voids_the_race, "known issue W27":
         "fork-that-is-overtaken" => VoidIfForked(3);
-    a_removal_completes_no_complaints_of_a_stall_that_is_over, "known issue R31":
-        "fresh-complaints-and-a-smaller-quorum" => Checked;
     a_rival_makes_no_screen_skip_with_a_short_input_delay, "known issue W17":
         "duellist-bursts-and-a-short-delay" => AtMost(SkipPercent, 2.0);
     a_glitch_with_slow_physics_among_three_is_repaired_within_a_second, "known issue W24":

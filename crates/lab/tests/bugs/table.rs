@@ -59,6 +59,12 @@ pub const ROWS: &[Row] = &[
     row("R327", "a-long-upload", &[BackWithin(3, 300)]),
     row("R330", "a-longer-route", &[BackWithin(3, 420)]),
     row("R7", "slow-catch-up-on-a-narrow-line", &[]),
+    row("R7", "put-out-once-at-180-ms", &[]),
+    row("R8", "rejoins-beside-half-snapshots", &[]),
+    row("R8", "longer-delay-on-heavy-jitter", &[]),
+    row("R31", "fresh-complaints-and-a-smaller-quorum", &[]),
+    row("R640", "three-of-eleven-just-too-far", &[Races(1, 95), Races(6, 95), Races(8, 95)])
+        .slow(4),
     row("R232", "a-stick-and-an-outage-at-40-ms", &[BackWithin(0, 300)]),
     // A seat that comes back from behind a full uplink costs no other an input.
     row(

@@ -81,3 +81,11 @@ fn only_a_state_of_over_64_mib_is_refused() {
     };
     assert_eq!([64 << 20, (64 << 20) + 1].map(refusal), [None, Some(true)]);
 }
+
+#[test]
+fn a_line_that_serves_a_racers_repair_is_busy() {
+    let mut rig = Rig::racing(130);
+    assert!(!rig.line_with_shares(400).network().is_uplink_behind());
+    rig.send(1, Part::Ask(Frame(120), vec![PieceId { level: 0, index: 0 }]));
+    assert!(rig.network().is_uplink_behind());
+}

@@ -116,3 +116,14 @@ fn in_the_countdown_a_clock_creeps_toward_two_that_are_well_ahead() {
     };
     assert_eq!([([-900; 2], -16), ([-900, -20], -16), ([-900; 2], -15)].map(moved), [-2, 0, 0]);
 }
+
+#[test]
+fn a_clock_whose_jump_was_undone_listens_again_at_once() {
+    let is_deaf = |ceiling| {
+        let mut clock = measured(&[-70; 7]);
+        clock.steer(NOW, Seats::first(7), 0, |_| Some(Duration::ZERO));
+        clock.beat(NOW, Frame(0), Frame(ceiling));
+        NOW < clock.deaf_until
+    };
+    assert_eq!([100, 200].map(is_deaf), [false, true]);
+}
