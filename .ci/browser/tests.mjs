@@ -550,6 +550,25 @@ const tests = {
     assert.equal(await stayer.text("#text"), reason);
   },
 
+  /** A tab that draws ten frames a second signs each tap, even two in one frame. */
+  async slow_taps() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const tab = await Tab.open("Slow", await chromium(), { width: 400, height: 300 });
+    await tab.enter(`${page}/#players=2&seconds=300&trace`);
+    native("Rival", ["join", await tab.link()]);
+    await tab.shows(30);
+    await tab.page.evaluate(async () => {
+      const request = requestAnimationFrame;
+      window.requestAnimationFrame = (frame) => setTimeout(() => request(frame), 90);
+      for (let pair = 0; pair < 4; pair++) {
+        for (const name of ["keydown", "keyup", "keydown", "keyup"]) dispatchEvent(new KeyboardEvent(name, { code: "Space" }));
+        for (const end = Number(document.body.dataset.frame) + 30; document.body.dataset.frame < end; ) await new Promise(request);
+      }
+    });
+    const inputs = (await tab.close()).trim().split("\n").map((it) => JSON.parse(it)).filter((it) => it.ev === "input");
+    assert.equal(inputs.filter((it, at) => it.value === 1 && inputs[at - 1]?.value !== 1).length, 8);
+  },
+
   /** Whatever is missing is named. */
   async lacking() {
     const link = await host(8, 10).says(LINK);

@@ -443,13 +443,22 @@ fn a_second_launch_is_told_of_the_first_and_not_of_its_port() {
     RosterFile { roster, addresses: addresses.map(Some).into() }
         .write(&folder.join("roster.json"))
         .unwrap();
-    let mut second = Command::new(program);
-    second.args(["0.key", "roster.json", "data"]).current_dir(folder);
-    let mut second = second.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut launch = Command::new(program);
+    launch.args(["0.key", "roster.json", "data"]).current_dir(folder);
+    let mut second = launch.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     while second.try_wait().unwrap().is_none() {
         lock.beat();
         std::thread::sleep(Duration::from_millis(10));
     }
     let said = String::from_utf8(second.wait_with_output().unwrap().stderr).unwrap();
     assert!(said.contains("is racing in this seat"), "{said}");
+
+    // The first is frozen from here on.
+    let rival = UdpSocket::bind(addresses[1]).unwrap();
+    rival.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let mut third = launch.spawn().unwrap();
+    let greeting = rival.recv(&mut [0; 2048]);
+    third.kill().unwrap();
+    let said = third.wait_with_output().unwrap().stderr;
+    assert!(greeting.is_ok(), "{}", String::from_utf8_lossy(&said));
 }

@@ -172,8 +172,7 @@ pub struct Racer {
     doubt: Option<Doubt>,
     picture: Picture,
     scene: Scene,
-    /// Whether the button is down, and whether it has gone down since the last frame.
-    button: (bool, bool),
+    is_pressed: bool,
     bot: Option<Bot>,
     is_traced: bool,
     has_touch: bool,
@@ -226,7 +225,7 @@ impl Racer {
             doubt: None,
             picture: Picture::on(canvas)?,
             scene: Scene::new(Skidline::new(rules), Seat::new(0).expect("every race has a seat 0")),
-            button: (false, false),
+            is_pressed: false,
             bot: has_bot.then(|| Bot::new(u64::from_le_bytes(random().0), BOT_PRESSES_PER_S)),
             is_traced,
             has_touch: false,
@@ -324,8 +323,7 @@ impl Racer {
     /// One animation frame.
     pub fn frame(&mut self) -> Result<(), JsError> {
         if let Phase::Racing(player, live) = &mut self.phase {
-            let pressed = self.button.0 | std::mem::take(&mut self.button.1);
-            let button = self.bot.as_mut().map_or(pressed, |bot| bot.button(now()));
+            let button = self.bot.as_mut().map_or(self.is_pressed, |bot| bot.button(now()));
             live.refresh(player, button, &mut self.scene)?;
             player.with_node(|node| {
                 self.booth.iter_mut().for_each(|booth| booth.tick(node, now()));
@@ -387,7 +385,10 @@ impl Racer {
 
     /// The button has gone down or up, by a touch or a key.
     pub fn press(&mut self, is_down: bool, by_touch: bool) {
-        (self.button, self.has_touch) = ((is_down, self.button.1 | is_down), by_touch);
+        (self.is_pressed, self.has_touch) = (is_down, by_touch);
+        if let (Phase::Racing(player, _), None) = (&mut self.phase, &self.bot) {
+            player.read_controls(is_down.into());
+        }
     }
 
     /// Lets spectators watch the next races, so many seconds behind, or none.

@@ -12,8 +12,12 @@ use crate::{Live, Scene, Stage, Verdict, Watched};
 
 /// Whoever is at the controls: a person or a bot.
 pub trait Driver {
-    /// Whether the button is down, or has been since the last call.
+    /// Whether the button is down.
     fn button(&mut self) -> bool;
+    /// Each change of the button since the last call, if they can be too quick for a slow screen.
+    fn changes(&mut self) -> Vec<bool> {
+        Vec::new()
+    }
     /// Whether they want to leave the race.
     fn quits(&mut self) -> bool;
     /// They have left, and are shown nothing more.
@@ -55,6 +59,7 @@ pub fn drive(
             driver.close();
             return see_out(player, scene);
         }
+        driver.changes().into_iter().for_each(|is_down| player.read_controls(is_down.into()));
         live.refresh(&mut player, driver.button(), scene)?;
         scene.unsaved = player.unsaved().into();
         if player.view().status == Status::Lobby

@@ -1,8 +1,8 @@
 //! The window and the keyboard.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use minifb::{InputCallback, ScaleMode, WindowOptions};
 use skidline_net::Player;
@@ -38,6 +38,7 @@ struct Keyboard {
     /// These two went down since someone last looked.
     space_hit: AtomicBool,
     enter_hit: AtomicBool,
+    space_changes: Mutex<Vec<bool>>,
     quit: Arc<AtomicBool>,
 }
 
@@ -58,6 +59,9 @@ impl InputCallback for Listener {
 
     fn set_key_state(&mut self, key: minifb::Key, down: bool) {
         let keys = &self.0;
+        if let (minifb::Key::Space, Ok(mut changes)) = (key, keys.space_changes.lock()) {
+            changes.push(down);
+        }
         let hit = match key {
             // A held key repeats, and that is no new press.
             minifb::Key::Space if keys.space_down.swap(down, Relaxed) => return,
@@ -137,6 +141,7 @@ impl Window {
     /// As [`drive`], with the player at the controls. Returns the key that ended the result screen.
     pub fn race(&mut self, player: Player<Watched>, scene: &mut Scene) -> io::Result<Key> {
         let mut person = Person { window: self, key: None };
+        let _before_the_race = person.changes();
         drive(player, scene, &mut person)?;
         person.key.map_or_else(|| self.wait(scene), Ok)
     }
@@ -161,7 +166,12 @@ struct Person<'a> {
 impl Driver for Person<'_> {
     fn button(&mut self) -> bool {
         let keys = &self.window.keys;
-        keys.space_hit.swap(false, Relaxed) || keys.space_down.load(Relaxed)
+        keys.space_hit.store(false, Relaxed);
+        keys.space_down.load(Relaxed)
+    }
+
+    fn changes(&mut self) -> Vec<bool> {
+        self.window.keys.space_changes.lock().map(|mut it| it.split_off(0)).unwrap_or_default()
     }
 
     fn quits(&mut self) -> bool {

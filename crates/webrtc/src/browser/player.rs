@@ -108,6 +108,7 @@ impl<G: Game> Player<G> {
     /// Takes the controls between two refreshes, so that a press that is over by the next is not lost.
     pub fn read_controls(&mut self, input: G::Input) {
         self.simulation.handle_input(now(), input);
+        self.talker.borrow_mut().node.handle_feedback(self.simulation.poll_feedback());
     }
 
     /// What the last [`refresh`](Player::refresh) gave.
