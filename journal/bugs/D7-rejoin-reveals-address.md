@@ -1,6 +1,6 @@
 # D7. A player who hid its address reveals it by the documented rejoin
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, at a price that is open: a data folder that tells nothing keeps a player from joining by a link. **Found by:** a tester.
 
 ## How it showed
 
@@ -21,8 +21,8 @@ A link, or a ticket with no relay, is refused if the disk at least says that the
 Each relay that was trusted is also in the name of an empty file beside the note. So a disk that gives no file's contents, but lists the folder, still has a ticket with another relay refused.
 If it won't list the folder either, but says that there is a note, the name of that ticket's relay is looked up.
 
-If the disk says neither whether there is a note nor what is in the folder, a third copy tells. It is in `/var/tmp`, or the temporary folder of Windows, which outlast a restart, under a hash of the ticket's folder.
-With no note there a link is joined, and with one only its relay is trusted. If that place tells nothing either, a link is refused, and a ticket is raced behind its own relay.
+If the disk says neither whether there is a note nor what is in the folder, a link or a ticket with no relay is refused too. One who never hid can give another `--data`, so no flag is needed.
+A ticket with a relay is raced behind that relay, unless a third copy of the note names another. That copy is in `/var/tmp`, or the temporary folder of Windows.
 
 ## Tests
 
@@ -31,12 +31,12 @@ In `.ci/strangers`, `a_player_who_hid_is_still_hidden_when_it_rejoins` fails on 
 `a_second_ticket_unhides_nobody_whose_key_cannot_be_read_either` and `one_who_never_hid_is_let_in_though_the_disk_looks_up_no_note` fail on the fourth. The first of those, with its second relay, fails on the fifth too.
 `a_second_ticket_unhides_nobody_whose_folder_cannot_be_listed` fails on the sixth.
 `a_second_ticket_unhides_nobody_whose_disk_tells_nothing` fails on the seventh.
-`nor_is_its_relay_told_the_address` and `one_who_never_hid_joins_by_a_link_though_its_disk_tells_nothing` fail on the eighth.
+`nor_is_its_relay_told_the_address` fails on the eighth. `one_who_never_hid_joins_by_a_link_though_its_disk_tells_nothing` is expected to fail.
 
 ## Cost
 
 Everyone who uses that ticket with that data folder hides from then on. A player whose disk can't be read races through the relay, and feeds no spectators. One who hid, and whose disk gives the key but fails both reads, must run `join` again.
-So must one whose note is from before relays had names beside it, if its disk neither reads nor lists. One who never hid, and whose data folder and `/var/tmp` both tell nothing, needs another `--data` to join by a link or with no relay. Each ticket that is hidden with leaves a small file in `/var/tmp`.
+So must one whose note is from before relays had names beside it, if its disk neither reads nor lists. One who never hid, and whose data folder tells nothing, needs another `--data` to join by a link or with no relay. Each ticket that is hidden with leaves a small file in `/var/tmp`.
 
 ## What failed
 
@@ -48,3 +48,5 @@ The fifth had the relay only in the contents of the notes, so with neither to be
 The sixth trusted any relay if the folder could not be listed.
 The seventh took a disk that said nothing for one with no note, so that no stuck disk would keep a player from a race.
 The eighth refused a link whenever the data folder said nothing, so a stuck disk kept out a player who never hid. It still trusted any ticket's relay then.
+The ninth let a link be joined if there was no third copy. A tester had `/var/tmp` read-only, and got the address. No absence shows that a player never hid, so that was undone: a refusal can be got round, and a leak can't be taken back.
+It also synced that copy at every `join`, which on a busy disk cost a rejoiner 4 s, and its seat.

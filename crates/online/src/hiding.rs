@@ -2,7 +2,7 @@
 //!
 //! A player who comes back after a crash gives only the ticket, and must not be given away for leaving out `--relay-only`.
 
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use skidline_lobby::Secret;
 use skidline_sync::Hash;
 use skidline_terminal::warn;
 
-use crate::locker::{Locker, on_disk, within, write_whole};
+use crate::locker::{Locker, on_disk, within};
 use crate::ticket::Ticket;
 
 /// It holds the address of the relay that was trusted. One is in the ticket's folder, and a copy in the player's own.
@@ -59,25 +59,23 @@ pub fn unread(error: io::Error) -> anyhow::Error {
     )
 }
 
-/// For one who is about to show its address, though the disk has not said whether there is a note. It fails unless the folder's list has none, or there is none [`afar`].
+/// For one who is about to show its address, though the disk has not said whether there is a note. It fails unless the folder's list has none.
 pub fn rule_out_a_note(data: &Path, secret: &Secret, why: io::Error) -> Result<()> {
     let folder = data.join(secret.name());
     let has_a_note = move || Ok(skidline_net::list_folder(&folder)?.contains(&folder.join(NOTE)));
     match within(LISTING, has_a_note) {
         Ok(false) => Ok(()),
         Ok(true) => Err(unread(why)),
-        Err(_) if matches!(read(afar(data, secret)), Recalled::Open) => Ok(()),
         Err(_) => Err(anyhow!(
             "the disk does not say whether you hid your address from these players, so try again, or give another --data to show it: {why}"
         )),
     }
 }
 
-/// A third copy of the note, for when the data folder tells nothing. The system keeps that place across a restart.
-fn afar(data: &Path, secret: &Secret) -> PathBuf {
-    let folder = std::path::absolute(data).unwrap_or(data.into()).join(secret.name());
+/// A third copy of the note, for when the data folder tells nothing. It may be lost or forged, so it only ever refuses a relay.
+fn afar(secret: &Secret) -> PathBuf {
     let place = if cfg!(unix) { "/var/tmp".into() } else { std::env::temp_dir() };
-    place.join(format!("skidline-{}", Hash::of(folder.as_os_str().as_encoded_bytes())))
+    place.join(format!("skidline-{}", secret.name()))
 }
 
 fn is_there(path: PathBuf) -> io::Result<bool> {
@@ -96,7 +94,7 @@ fn read(path: PathBuf) -> Recalled {
 
 /// For one whose note can't be read. It fails if the names in the folder show that only other relays were trusted.
 ///
-/// If it can't be listed, the note [`afar`] tells. With none there, but one known to be in the folder, this relay's own name is looked up.
+/// If it can't be listed, the note [`afar`] may refuse it. If the folder is known to have a note, this relay's own name is looked up.
 pub fn vet_guess(data: &Path, ticket: &Ticket, has_a_note: bool) -> Result<()> {
     let (relay, folder) = (ticket.relay(), data.join(ticket.secret.name()));
     let Relay::At { url, .. } = &relay else { return Ok(()) };
@@ -108,8 +106,8 @@ pub fn vet_guess(data: &Path, ticket: &Ticket, has_a_note: bool) -> Result<()> {
     };
     let may_be_trusted = || match within(LISTING, list) {
         Ok(marks) => marks.is_empty() || marks.contains(&mark_of(url)),
-        Err(_) => match read(afar(data, &ticket.secret)) {
-            Recalled::Hidden(trusted) => trusted == url.to_string(),
+        Err(_) => match read(afar(&ticket.secret)) {
+            Recalled::Hidden(trusted) if !trusted.is_empty() && trusted != url.as_str() => false,
             _ => !has_a_note || is_there(mark).unwrap_or(true),
         },
     };
@@ -122,7 +120,7 @@ pub fn trusted_spare(data: &Path, ticket: &Ticket, given: &[RelayUrl]) -> Option
     let url = ticket.spare.clone()?;
     let mark = data.join(ticket.secret.name()).join(mark_of(&url));
     if given.contains(&url) {
-        let _hide_has_warned = within(LISTING, move || Ok(std::fs::File::create(mark)?));
+        let _hide_has_warned = leave(mark, String::new());
     } else if !(Relay::At { url: url.clone(), certificate: None }).is_public()
         && !within(LISTING, move || Ok(skidline_net::is_there(&mark)?)).unwrap_or(false)
     {
@@ -130,6 +128,14 @@ pub fn trusted_spare(data: &Path, ticket: &Ticket, given: &[RelayUrl]) -> Option
         return None;
     }
     Some(url)
+}
+
+/// Makes a file unless it is there. It waits for no sync.
+fn leave(path: PathBuf, text: String) -> io::Result<()> {
+    within(LISTING, move || match skidline_net::is_there(&path)? {
+        true => Ok(()),
+        false => Ok(std::fs::File::create_new(path)?.write_all(text.as_bytes())?),
+    })
 }
 
 fn mark_of(relay: &RelayUrl) -> String {
@@ -154,8 +160,7 @@ pub fn hide(
     ensure!(relay.is_public() || trusted(url), untrusted(url, "--trust-relay"));
     let (folder, mark, url) = (data.join(ticket.secret.name()), mark_of(url), url.to_string());
     let own = locker.saved_in().map(Path::to_path_buf);
-    let (afar, its_url) = (afar(data, &ticket.secret), url.clone());
-    let far_note = on_disk(move || write_whole(&afar, its_url.as_bytes()));
+    let _the_other_two_are_warned_of = leave(afar(&ticket.secret), url.clone());
     let note = move |folder: PathBuf| {
         if std::fs::read_to_string(folder.join(NOTE)).is_ok_and(|noted| noted == url) {
             return Ok(());
@@ -165,7 +170,7 @@ pub fn hide(
         let _ = std::fs::File::create(folder.join(&mark));
         Ok(skidline_net::write_durably(&folder.join(NOTE), url.as_bytes())?)
     };
-    if let Err(error) = on_disk(move || note(folder).and(own.map_or(Ok(()), note))).and(far_note) {
+    if let Err(error) = on_disk(move || note(folder).and(own.map_or(Ok(()), note))) {
         warn!(
             "warning: it is not saved that you hide, so give --relay-only when you rejoin: {error}"
         );

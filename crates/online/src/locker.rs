@@ -320,7 +320,7 @@ impl Heat {
 }
 
 /// A crash leaves the old contents or the new.
-pub fn write_whole(path: &Path, bytes: &[u8]) -> Result<()> {
+fn write_whole(path: &Path, bytes: &[u8]) -> Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(path.parent().context("no folder")?)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
