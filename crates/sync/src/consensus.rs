@@ -24,8 +24,10 @@ pub struct Consensus {
     join_requests: JoinRequests,
     /// This process began the race, or has since learned enough of it to vote.
     caught_up: bool,
-    /// When the log last gave this seat a term, to whichever process.
-    seat_given_at: Option<Time>,
+    /// When the log last gave this seat a term, or another process was last known to have it.
+    seat_taken_at: Option<Time>,
+    /// When this process last asked for it back, since that term was given.
+    asked_back_at: Option<Time>,
     /// The word that it went by to pass that of its seat's last life.
     passed_word: Option<Frame>,
     /// The seats that have reported since they knew that this process is admitted.
@@ -46,7 +48,8 @@ impl Consensus {
             standstill: Standstill::default(),
             join_requests: JoinRequests::default(),
             caught_up: false,
-            seat_given_at: None,
+            seat_taken_at: None,
+            asked_back_at: None,
             passed_word: None,
             informed: Seats::NONE,
             informed_words: PerSeat::default(),
@@ -77,8 +80,18 @@ impl Consensus {
         self.caught_up
     }
 
-    pub fn seat_given_at(&self) -> Option<Time> {
-        self.seat_given_at
+    pub fn seat_taken_at(&self) -> Option<Time> {
+        self.seat_taken_at
+    }
+
+    pub fn asked_back_at(&self) -> Option<Time> {
+        self.asked_back_at
+    }
+
+    /// Takes a moment at which this process, having been replaced, `asks` for its seat or else finds it taken.
+    pub fn handle_succession(&mut self, asks: bool, now: Time) {
+        let last = if asks { &mut self.asked_back_at } else { &mut self.seat_taken_at };
+        *last = Some(now);
     }
 
     /// Takes in a checked message that is news. Gives any naming that it completes.
@@ -127,7 +140,7 @@ impl Consensus {
             self.join_requests.handle_admission(admission.seat, admission.term, now);
             // A process that gets its seat back has another's word to pass, as a new one has.
             if admission.seat == self.me {
-                self.seat_given_at = Some(now);
+                (self.seat_taken_at, self.asked_back_at) = (Some(now), None);
                 (self.passed_word, self.informed, self.informed_words) = Default::default();
             }
         }

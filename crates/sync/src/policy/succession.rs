@@ -4,17 +4,39 @@
 //! other's place on every link. So this one only listens: while its successor lives, the members write to that, or
 //! report hearing it. It asks for the seat again only after half a window in which none has.
 
-use super::Facts;
+use std::time::Duration;
 
-/// Whether this process has been replaced, and must send nothing yet.
-pub fn is_listening(facts: &Facts) -> bool {
-    let wait = facts.identity.config().rejoin_window / 2;
-    facts.consensus.seat_given_at().is_some_and(|at| facts.now - at < wait) && facts.is_replaced()
+use super::Facts;
+use crate::{Ending, Obstacle};
+
+/// Whether this process must send nothing. One that has ended would pass for alive, if a request of its were granted.
+pub fn is_silent(facts: &Facts) -> bool {
+    is_listening(facts)
+        || matches!(facts.finish.ending(), Some(Ending::NoQuorum(Obstacle::Replaced)))
+}
+
+fn is_listening(facts: &Facts) -> bool {
+    facts.consensus.seat_taken_at().is_some_and(|at| facts.now - at < wait(facts))
+        && facts.is_replaced()
+}
+
+fn wait(facts: &Facts) -> Duration {
+    facts.identity.config().rejoin_window / 2
 }
 
 /// Whether it has been replaced for good.
+///
+/// A request can't be taken back. So if its successor turns up after all, it stays for as long as that may be granted.
 pub fn has_lost_its_seat(facts: &Facts) -> bool {
-    facts.is_replaced() && (facts.finish.leaving_since().is_some() || !seems_vacant(facts))
+    let is_pending = facts.consensus.asked_back_at().is_some_and(|at| facts.now - at < wait(facts));
+    facts.is_replaced()
+        && (facts.finish.leaving_since().is_some() || !is_pending && !seems_vacant(facts))
+}
+
+/// For a replaced process: whether it asks for its seat, or else has a sign of its successor. `None` if neither.
+pub fn asks_back(facts: &Facts) -> Option<bool> {
+    let is_vacant = facts.is_replaced().then(|| seems_vacant(facts))?;
+    (!is_vacant || !is_listening(facts)).then_some(is_vacant)
 }
 
 /// Whether a replaced process has yet to ask for the next term.
@@ -23,7 +45,7 @@ pub fn has_lost_its_seat(facts: &Facts) -> bool {
 pub fn holds_its_request(facts: &Facts) -> bool {
     is_listening(facts)
         || has_lost_its_seat(facts)
-        || facts.is_replaced() && facts.halts().of(facts.me).is_some()
+        || facts.is_replaced() && (!seems_vacant(facts) || facts.halts().of(facts.me).is_some())
 }
 
 fn seems_vacant(facts: &Facts) -> bool {

@@ -112,3 +112,14 @@ fn nor_one_that_has_signed_nothing_for_want_of_a_snapshot() {
     rivals.finish_with(SECOND);
     assert_eq!(rivals.admissions(), 1);
 }
+
+#[test]
+fn one_of_them_races_on_if_the_successor_is_back_just_as_the_first_asks() {
+    for stall in (5000..5200).step_by(20) {
+        let mut rivals = Rivals::after(1500, false);
+        rivals.run(&[FIRST], stall).run(&[FIRST, SECOND], 6000);
+        let statuses = [FIRST, SECOND].map(|it| rivals.sessions[it].node().status());
+        let is_settled = statuses.contains(&Status::Racing) && statuses.contains(&Status::Ended);
+        assert!(is_settled, "{statuses:?} after {stall} ms");
+    }
+}
