@@ -68,3 +68,14 @@ fn a_restarted_writer_begins_on_a_new_line() {
     writer.write(&Line { t: 1, entry: Entry::Start { clock: None } }).unwrap();
     assert_eq!(std::fs::read_to_string(&path).unwrap(), format!("{}\n{START}\n", &INPUT[..9]));
 }
+
+#[test]
+fn nothing_is_added_to_a_file_that_is_no_trace() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("mine");
+    for text in ["0123abcd", r#"{"statement":""}"#] {
+        std::fs::write(&path, text).unwrap();
+        assert!(open_to_append(&path).is_err());
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), text);
+    }
+}

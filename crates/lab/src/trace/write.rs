@@ -28,6 +28,13 @@ pub fn open_to_append(path: &Path) -> io::Result<File> {
     let mut file = File::options().read(true).append(true).create(true).open(path)?;
     let mut last = [b'\n'];
     if file.metadata()?.len() > 0 {
+        let mut first = Vec::new();
+        (&file).take(5).read_to_end(&mut first)?;
+        // A crash or a power cut can have torn even the first line.
+        let written = first.split(|it| b"\n\0".contains(it)).next().unwrap_or_default();
+        if !br#"{"t":"#.starts_with(written) {
+            return Err(io::Error::other("it holds something other than a trace"));
+        }
         file.seek(SeekFrom::End(-1))?;
         file.read_exact(&mut last)?;
     }
