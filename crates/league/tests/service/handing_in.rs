@@ -131,3 +131,12 @@ async fn a_link_that_the_league_fails_on_keeps_no_paper_back() {
     field.sql("ALTER TABLE links RENAME TO gone").await;
     field.copies[0].hand_in_saved(&race.keys[0], race.id(), &data).await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn a_disk_that_refuses_a_receipt_too_hides_none() {
+    let (field, folder) = (Field::open("--seats 2").await, tempfile::tempdir().unwrap());
+    let (race, data) = (field.race().await, DataFolder::new(folder.path()));
+    put(folder.path(), "result.json.partial", &race.start().finish(order("01")).to_json());
+    put(folder.path(), "result.json.partial.receipt.json/in-the-way", "");
+    field.copies[0].hand_in_saved(&race.keys[0], race.id(), &data).await.unwrap().unwrap();
+}
