@@ -371,15 +371,12 @@ impl Case {
         Ok((state, fates, result))
     }
 
-    /// More signatures leave the folio as it is, so that every copy of a result has the same receipt.
     fn stamp(&mut self, turned: Option<Folio>) {
         let result = self.race.result;
         let counted = self.results().find(|it| it.slot.parse().ok() == result);
         let counted = counted.and_then(|it| RaceResult::from_json(&it.file).ok());
         let signers = counted.as_ref().map(copies::signers).unwrap_or_default();
-        let last = self.race.folio.take().filter(|_| !self.is_to_rate && !self.is_to_stamp);
-        self.race.folio =
-            last.map(|it| it.folio).or(turned).map(|folio| Stamp { folio, result, signers });
+        self.race.folio = turned.map(|folio| Stamp { folio, result, signers });
     }
 
     /// The record that is kept `at` has come again. That may lack its inputs, or be from before records had an identity.

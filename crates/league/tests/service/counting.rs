@@ -24,6 +24,10 @@ async fn a_result_counts_once_however_often_and_wherever_it_is_sent() {
     };
     let mut receipts = JoinSet::from_iter((0..32).map(hand_in)).join_all().await;
     receipts.push(hand_in(0).await);
+    let mut folios = Vec::from_iter(receipts.iter_mut().map(|it| it.folio.take().unwrap()));
+    folios.sort_by_key(|it| (it.book, it.number));
+    folios.dedup();
+    assert_eq!(folios.len(), files.len());
     receipts.dedup();
     assert_eq!(
         Vec::from_iter(receipts.iter().map(|it| (it.state, it.result))),

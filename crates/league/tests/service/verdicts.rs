@@ -284,6 +284,19 @@ async fn every_copy_of_a_result_is_evidence_whichever_comes_first() {
     }
 }
 
+/// Or a restore of a backup from between the two would go unnoticed by whoever brought the second.
+#[tokio::test]
+async fn a_copy_with_new_signatures_gets_a_later_folio() {
+    let field = Field::open("").await;
+    let (race, mut folios) = (field.race().await, Vec::new());
+    for signers in ["01234", "34567", "34567"] {
+        let mut notary = race.start();
+        notary.signers = seats(signers);
+        folios.push(field.result(&race, &notary.finish(order("01234567"))).await.unwrap().folio);
+    }
+    assert!(folios[0] != folios[1] && folios[1] == folios[2], "{folios:?}");
+}
+
 /// Seats 0 to 4 make up a log that leaves seat 0 alone.
 #[tokio::test]
 async fn three_false_results_do_not_shut_out_the_true_one() {
