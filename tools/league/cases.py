@@ -210,6 +210,10 @@ async def backups_again(rig):
     with suppress(AssertionError):
         await as_documented(rig, "Back up PostgreSQL", elsewhere)
     assert not (rig.work / "league.dump").exists(), "another database's dump is taken for the league's"
+    named = dict(SKIDLINE_DATABASE=f"postgres://postgres@127.0.0.1:{elsewhere['PGPORT']}/postgres")
+    with suppress(AssertionError):
+        await as_documented(rig, "Back up PostgreSQL", named)
+    assert not (rig.work / "league.dump").exists(), "an empty database's dump is taken for the league's"
 
 
 async def restore_a_race_under_way(rig, kind):

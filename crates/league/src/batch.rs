@@ -54,6 +54,9 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
                 let (began, is_full) = (Instant::now(), batch.len() == lane.most);
                 let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
                 let answers = metrics.timed(lane.name, work(database.clone(), questions)).await;
+                if answers.is_none() {
+                    database.servers.handle_failure();
+                }
                 for (asker, answer) in askers.into_iter().zip(answers.unwrap_or_default()) {
                     let _hung_up = asker.send(answer);
                 }

@@ -28,7 +28,7 @@ pub struct Uptime {
     pub up_at: i64,
     /// The end of the last gap for which no hearing was given its time back: an older copy ended it, or a clock was set back.
     pub up_since: i64,
-    /// The end of the last outage: a gap that was long, or that a copy's start or first request has ended, or a change of the
+    /// The end of the last outage: a gap that was long, or that a copy's start or first request has ended, or a change or failure of the
     /// database's server. Players may have given up on handing in meanwhile, or what they handed in may have been lost.
     pub down_until: i64,
 }
@@ -74,7 +74,7 @@ async fn note_after(
 ) -> Result<Uptime> {
     let (Some(opened), now) = (door.open_since(), unix_ms()) else { return Ok(last) };
     let date = |it: Instant| now - it.elapsed().as_millis() as i64;
-    let times = [now, date(opened), database.servers.last_changed().map_or(0, date)];
+    let times = [now, date(opened), database.servers.last_trouble().map_or(0, date)];
     if last.up_at >= now - GAP_MS {
         return write(&mut database.connect().await?, &last, times).await;
     }
@@ -94,7 +94,7 @@ async fn note_after(
 async fn write(
     connection: &mut Connection<impl DerefMut<Target = AnyConnection>>,
     last: &Uptime,
-    [now, opened, server_changed]: [i64; 3],
+    [now, opened, trouble]: [i64; 3],
 ) -> Result<Uptime> {
     // Such a note was made by a clock that has been set back since. One that is only a little ahead is another copy's.
     let [up_at, down_until] = [(last.up_at, LONG_GAP_MS), (last.down_until, GAP_MS)]
@@ -109,7 +109,7 @@ async fn write(
                 WHEN down_until < $5 THEN $5 ELSE down_until END
         WHERE up_at >= $6 RETURNING up_at, up_since, down_until"
     );
-    let times = [now, opened, up_at, down_until, server_changed, last.up_at].map(Into::into);
+    let times = [now, opened, up_at, down_until, trouble, last.up_at].map(Into::into);
     // If the notes have gone back since `last`, the next one sees to that gap.
     Ok(connection.select(&sql, times).await?.pop().unwrap_or(*last))
 }

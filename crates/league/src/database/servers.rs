@@ -1,5 +1,5 @@
 //! Whether the database may have gone back under this copy. Another server shows that, or a start of this one, tables that are made anew,
-//! or a note of uptime that has gone.
+//! or a note of uptime that has gone. And when it last failed a player.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
@@ -16,6 +16,7 @@ struct Seen {
     /// The last note of uptime that was read or written.
     up_at: i64,
     changed: Option<Instant>,
+    failed: Option<Instant>,
 }
 
 impl Servers {
@@ -43,6 +44,17 @@ impl Servers {
 
     pub fn last_changed(&self) -> Option<Instant> {
         self.lock().changed
+    }
+
+    /// Work that players had asked for has failed.
+    pub fn handle_failure(&self) {
+        self.lock().failed = Some(Instant::now());
+    }
+
+    /// The last time at which a paper may have been refused or lost.
+    pub fn last_trouble(&self) -> Option<Instant> {
+        let seen = self.lock();
+        seen.changed.max(seen.failed)
     }
 
     fn lock(&self) -> MutexGuard<'_, Seen> {

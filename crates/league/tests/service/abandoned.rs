@@ -547,6 +547,23 @@ async fn nobody_is_fined_for_silence_in_a_race_that_an_outage_fell_in() {
     }
 }
 
+/// The notes of uptime still get through, as they do with a full disk or a standby that is down.
+#[tokio::test]
+async fn a_result_that_the_database_refused_leaves_the_race_to_no_quitters_record() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 3600").await;
+    let race = field.race().await;
+    report(&field, &race, "3", 120, "3210").await;
+    field.sql("ALTER TABLE papers RENAME TO gone").await;
+    let answer = field.result(&race, &race.start().finish(order("0123"))).await;
+    assert_eq!(refusal(answer).0, 503);
+    field.sql("ALTER TABLE gone RENAME TO papers").await;
+    let called = i64::from_str_radix(&race.id()[..11], 16).unwrap();
+    field.until_found(&format!("SELECT id FROM league WHERE down_until > {called}")).await;
+    field.sql(&format!("UPDATE races SET due = {}", field.copies[0].now_ms() + 1)).await;
+    field.until_rated(&race).await;
+    assert_eq!(field.places(&race).await, "----");
+}
+
 /// As on a machine that boots with its clock two hours ahead, which is then set right.
 #[tokio::test]
 async fn a_clock_that_was_ahead_holds_up_no_hearing_and_is_no_lasting_outage() {
