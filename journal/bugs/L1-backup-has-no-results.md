@@ -18,7 +18,7 @@ SQLite's newest commits are in a third file, its log. Any empty database was tak
 
 Until one player of a lost race is back, the league knows nothing of it, and takes a second result as it would a first. No fix can change that: its database is the same as if the first had never been sent.
 `an_old_database_counts_no_second_result_before_any_player_is_back` in `known_issues.rs` is expected to fail.
-That holds where a restore is marked too. The mark is on every race that was under way, whether or not it had a result later. So take two pasts with the same backup: in one the result that comes is the only one,
+That assumes that the database is the league's only memory, and holds where a restore is marked too. A tester has checked this. The mark is on every race that was under way, whether or not it had a result later. So take two pasts with the same backup: in one the result that comes is the only one,
 and in the other a first was confirmed, whose holders stay away for a time T. The league must count it in the first past after some wait (P50), and then does so in the second for any longer T.
 A hearing would only hide the second result from holders who are back within it, and who undo it within 30 s as it is. It would put off every honest result after a restore, and was not built.
 
