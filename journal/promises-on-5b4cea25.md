@@ -16,8 +16,3 @@ The core's record was held to P1 to P24, P26 to P49, P59 to P61, P71 to P81 and 
 
 - On far links, a stall of 0.7 s every 4 s kept seats out for 189 s.
 - Spectators missed four results among 11 or 12 seats. Three were probably starved.
-- A replay whose tail is zeros makes `replay` exit 2, even beside a good file. `replay` never checks a void's teams.
-- The page seems never to save a late proof, and waits for ever on a stuck IndexedDB.
-- Native seats never release a TURN allocation.
-- `peer --trace KEY_FILE` appends to the key.
-- With the server dead, two changes of address 4 s apart removed a guest by the link, once, on later code.

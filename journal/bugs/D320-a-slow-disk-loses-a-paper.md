@@ -1,6 +1,6 @@
 # D320. A slow disk lost a record or a spectator's result, and a pause misfiled results
 
-**State:** fixed, but by reading a stopped mover can still misfile one file on Windows. **Found by:** a review.
+**State:** fixed, but a mover that is stopped or killed can still misfile a replay or a receipt, as in 6 of a tester's 400 takeovers. **Found by:** a review.
 
 ## How it showed
 With syncs of 15 s, a peer left only `abandonment.json.partial`, which the next race deleted. `watch` left nothing. A peer that was stopped as it took over a folder later moved a third race's result in with the first.
