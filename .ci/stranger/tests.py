@@ -625,12 +625,22 @@ async def so_are_two_that_had_no_card_yet():
     assert await folder_that_the_second_of_two_takes(False, "--name=second") == "guest-2"
 
 
+async def one_with_no_name_is_asked(is_racing):
+    ticket = await two_of_a_machine_are_killed(is_racing)
+    again = Program("again", SKIDLINE, "join", ticket, "--headless", "--data", OUT / "guest")
+    assert await again.says('You have seat|Looking for the host|"first" and "second"') == '"first" and "second"'
+    return ticket
+
+
 @test
 async def with_no_name_neither_is_taken_and_the_player_is_asked():
-    ticket = await two_of_a_machine_are_killed(True)
-    again = Program("again", SKIDLINE, "join", ticket, "--headless", "--data", OUT / "guest")
-    assert await again.says('You have seat|"first" and "second"') != "You have seat"
+    ticket = await one_with_no_name_is_asked(True)
     await player("named", "join", ticket, data="guest", called="second").says("You have seat.*guest-2")
+
+
+@test
+async def nor_is_either_if_they_had_no_card_yet():
+    await one_with_no_name_is_asked(False)
 
 
 async def read_a_result_slowly(seconds):

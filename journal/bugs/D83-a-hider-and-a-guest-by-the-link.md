@@ -15,7 +15,7 @@ The lobby lets in only one of the two kinds, and tells the other why (`room.rs::
 The host, and the one who hides, must have this fix. A player who begins to hide only as it rejoins a race is let in, and is still reached through the others.
 
 A guest by the ticket who can't reach the link's server has no way to a guest by the link either. That is so with the default options, if the host is at home and that guest is not.
-The tester lost the result in 3 of 3 such races when the host left or died. The lobby does not know who can reach the server, so to refuse that mix takes a new word in it. That was not tried.
+The tester lost the result in 3 of 3 such races when the host left or died. The lobby does not know who can reach the server, so to refuse that mix takes a new word in it. That was not tried: it would end races that work today, and to reach the server does not show that there is a path.
 A leaver could go on passing things on, but only for its 80 s, and a crash would still cut the rest apart.
 
 ## Tests

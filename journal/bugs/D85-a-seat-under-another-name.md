@@ -25,7 +25,7 @@ The tests in `.ci/strangers` used to give each process the name of its log, so t
 
 ## Cost
 One who comes back under another name, or mistypes it, is told that the race has started, and must try again in time. With no `--name`, two seats that died within 13 s can be mixed up, where it was 10.
-One who changes its name between races has a new key, and is a newcomer to the lobby.
+One who changes its name between races has a new key, and is a newcomer to the lobby. If it was killed in the lobby, its old key counts too for up to 6 s, like any dead guest's, and `--players` can then start without the last friend.
 
 ## What failed
 D44's fix by name, as above.

@@ -110,7 +110,12 @@ impl Locker {
                     Ok(Locker::first_free(own.chain(all()))?.map(|it| {
                         let passed_over = all().take_while(|its| *its != it.folder);
                         let passed_over = passed_over.filter(|its| !seats.contains(its));
-                        Locker { passed_over: passed_over.collect(), ..it }
+                        let found = Locker { passed_over: passed_over.collect(), ..it };
+                        if name.is_none() {
+                            found.or_another_of(guests(&race).collect())
+                        } else {
+                            found
+                        }
                     }))
                 }
                 Role::Bot => Locker::first_free(
@@ -144,17 +149,20 @@ impl Locker {
             }
             match free {
                 None if !is_last_try => std::thread::sleep(RETRY),
-                Some(found) if name.is_none() => return Ok(Some(found.or_another_of(folders))),
+                Some(found) if name.is_none() => {
+                    let since = last_written(&found.folder).and_then(|it| it.checked_sub(TOGETHER));
+                    folders.retain(|it| last_written(it) > since);
+                    return Ok(Some(found.or_another_of(folders)));
+                }
                 found => return Ok(found),
             }
         }
     }
 
-    /// For one who gives no name. Of seats that were lost together, only one that was given none either is taken unasked.
+    /// For one who gives no name. Of several that are free, only one that was given none either is taken unasked.
     fn or_another_of(self, mut folders: Vec<PathBuf>) -> Locker {
-        let (name, since) = (name_in(&self.folder), last_written(&self.folder));
-        let since = since.and_then(|it| it.checked_sub(TOGETHER));
-        folders.retain(|it| is_anothers(it, &name) && last_written(it) > since);
+        let name = name_in(&self.folder);
+        folders.retain(|it| is_anothers(it, &name));
         folders.sort_by_cached_key(|it| !is_named(it, &login()));
         if is_named(&self.folder, &login()) {
             return self;
