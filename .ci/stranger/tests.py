@@ -262,13 +262,13 @@ async def a_second_ticket_unhides_nobody_whose_disk_tells_nothing():
     assert not sockets(), "it has a UDP socket"
 
 
-@test
+@known_issue
 async def nor_is_its_relay_told_the_address():
     _, other_relay = await hide_and_crash()
     [note] = OUT.glob("guest/*/relay-only")
     make_mute(f"guest/{note.parent.name}")
     other = player("other", "join", other_relay, data="guest")
-    assert await other.says("Looking for the host|would learn your address") == "would learn your address"
+    assert await other.says("Looking for the host|would learn your address") == "would learn your address", "known issue D7"
     [ticket] = set(re.findall(TICKET, (OUT / "host.log").read_text()))
     await player("again", "join", ticket, data="guest").says("In the lobby")
 

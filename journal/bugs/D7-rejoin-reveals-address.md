@@ -1,6 +1,6 @@
 # D7. A player who hid its address reveals it by the documented rejoin
 
-**State:** fixed, at a price that is open: a data folder that tells nothing keeps a player from joining by a link. **Found by:** a tester.
+**State:** fixed, but for a data folder that tells nothing at all. **Found by:** a tester.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ Each relay that was trusted is also in the name of an empty file beside the note
 If it won't list the folder either, but says that there is a note, the name of that ticket's relay is looked up.
 
 If the disk says neither whether there is a note nor what is in the folder, a link or a ticket with no relay is refused too. One who never hid can give another `--data`, so no flag is needed.
-A ticket with a relay is raced behind that relay, unless a third copy of the note names another. That copy is in `/var/tmp`, or the temporary folder of Windows.
+A ticket with a relay is still raced behind that relay then, though the disk can't say whether it was trusted.
 
 ## Tests
 
@@ -31,12 +31,12 @@ In `.ci/strangers`, `a_player_who_hid_is_still_hidden_when_it_rejoins` fails on 
 `a_second_ticket_unhides_nobody_whose_key_cannot_be_read_either` and `one_who_never_hid_is_let_in_though_the_disk_looks_up_no_note` fail on the fourth. The first of those, with its second relay, fails on the fifth too.
 `a_second_ticket_unhides_nobody_whose_folder_cannot_be_listed` fails on the sixth.
 `a_second_ticket_unhides_nobody_whose_disk_tells_nothing` fails on the seventh.
-`nor_is_its_relay_told_the_address` fails on the eighth. `one_who_never_hid_joins_by_a_link_though_its_disk_tells_nothing` is expected to fail.
+`nor_is_its_relay_told_the_address` and `one_who_never_hid_joins_by_a_link_though_its_disk_tells_nothing` are expected to fail.
 
 ## Cost
 
 Everyone who uses that ticket with that data folder hides from then on. A player whose disk can't be read races through the relay, and feeds no spectators. One who hid, and whose disk gives the key but fails both reads, must run `join` again.
-So must one whose note is from before relays had names beside it, if its disk neither reads nor lists. One who never hid, and whose data folder tells nothing, needs another `--data` to join by a link or with no relay. Each ticket that is hidden with leaves a small file in `/var/tmp`.
+So must one whose note is from before relays had names beside it, if its disk neither reads nor lists. One who never hid, and whose data folder tells nothing, needs another `--data` to join by a link or with no relay.
 
 ## What failed
 
@@ -47,6 +47,5 @@ The fourth took a note that can't be read for one that may not be there. So it l
 The fifth had the relay only in the contents of the notes, so with neither to be read it trusted any ticket's.
 The sixth trusted any relay if the folder could not be listed.
 The seventh took a disk that said nothing for one with no note, so that no stuck disk would keep a player from a race.
-The eighth refused a link whenever the data folder said nothing, so a stuck disk kept out a player who never hid. It still trusted any ticket's relay then.
-The ninth let a link be joined if there was no third copy. A tester had `/var/tmp` read-only, and got the address. No absence shows that a player never hid, so that was undone: a refusal can be got round, and a leak can't be taken back.
-It also synced that copy at every `join`, which on a busy disk cost a rejoiner 4 s, and its seat.
+A third copy of the note, in `/var/tmp`, was tried for a data folder that tells nothing, and undone. A tester had that place read-only, and got the address by a link: no absence shows that a player never hid.
+Any local user could plant one, and its sync cost a rejoiner on a busy disk 4 s, and its seat.

@@ -19,7 +19,7 @@ A player who gives no `--name` has the login saved as its name. If no name was s
 ## Tests
 `a_host_and_a_guest_of_one_machine_get_their_own_seats_and_a_latecomer_neither` in `.ci/strangers`. In `crates/online/src/locker/tests.rs`, `a_latecomer_takes_no_seat_of_another_name`,
 `a_name_counts_for_more_than_the_age_of_a_folder` and `a_seat_that_is_still_kept_has_written_lately`. Also `a_latecomer_takes_no_seat_of_one_who_gave_no_name`.
-`a_latecomer_takes_no_seat_of_one_who_had_no_card_yet` in `.ci/strangers` replaces `a_saved_name_is_replaced_whole`, which demanded that very takeover.
+`a_latecomer_takes_no_seat_of_one_who_had_no_card_yet` in `.ci/strangers` replaces `a_saved_name_is_replaced_whole`, which needed that very takeover, and is now in `locker/tests.rs`.
 
 The tests in `.ci/strangers` used to give each process the name of its log, so they rejoined under a new name. They now rejoin under the old one, or with none. They demand what they did before.
 

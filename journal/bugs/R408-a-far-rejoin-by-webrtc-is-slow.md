@@ -1,6 +1,6 @@
 # R408. A far guest by the link who comes back after 7 s is removed
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed in part: one who comes back after nearly 9 s on a lossy line can still be too late. **Found by:** a tester.
 
 ## How it showed
 A guest was 130 ms from its rivals and the server, and crashed. It ran `join` again after 7 s at 3% loss, or after 8 s with none, and was removed in 3 rejoins of 7. By the ticket it came back 10 times of 10, and after 5 s by the link too.
@@ -14,6 +14,7 @@ A first link has none, or a race could start before it can run.
 
 ## Tests
 `a_guest_by_the_link_keeps_its_seat_while_its_new_links_open` in `.ci/strangers` holds the rejoiner's UDP back for 4.5 s.
+At 130 ms and 3% loss, a rejoin after 8 s kept its seat in 2 races of 2. One after 8.7 s kept it in 2 of 3, and without the fix in none of 3. No test shows what is left.
 
 ## Cost
 A new kind of letter, which an older introducer drops. The introducer sees the headers and lengths of those datagrams. The seat may come back and drop out again before its links are open.

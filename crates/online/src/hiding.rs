@@ -2,7 +2,7 @@
 //!
 //! A player who comes back after a crash gives only the ticket, and must not be given away for leaving out `--relay-only`.
 
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -72,12 +72,6 @@ pub fn rule_out_a_note(data: &Path, secret: &Secret, why: io::Error) -> Result<(
     }
 }
 
-/// A third copy of the note, for when the data folder tells nothing. It may be lost or forged, so it only ever refuses a relay.
-fn afar(secret: &Secret) -> PathBuf {
-    let place = if cfg!(unix) { "/var/tmp".into() } else { std::env::temp_dir() };
-    place.join(format!("skidline-{}", secret.name()))
-}
-
 fn is_there(path: PathBuf) -> io::Result<bool> {
     on_disk(move || Ok(skidline_net::is_there(&path)?))
 }
@@ -94,7 +88,7 @@ fn read(path: PathBuf) -> Recalled {
 
 /// For one whose note can't be read. It fails if the names in the folder show that only other relays were trusted.
 ///
-/// If it can't be listed, the note [`afar`] may refuse it. If the folder is known to have a note, this relay's own name is looked up.
+/// If it can't be listed, but is known to have a note, this relay's own name is looked up.
 pub fn vet_guess(data: &Path, ticket: &Ticket, has_a_note: bool) -> Result<()> {
     let (relay, folder) = (ticket.relay(), data.join(ticket.secret.name()));
     let Relay::At { url, .. } = &relay else { return Ok(()) };
@@ -106,10 +100,7 @@ pub fn vet_guess(data: &Path, ticket: &Ticket, has_a_note: bool) -> Result<()> {
     };
     let may_be_trusted = || match within(LISTING, list) {
         Ok(marks) => marks.is_empty() || marks.contains(&mark_of(url)),
-        Err(_) => match read(afar(&ticket.secret)) {
-            Recalled::Hidden(trusted) if !trusted.is_empty() && trusted != url.as_str() => false,
-            _ => !has_a_note || is_there(mark).unwrap_or(true),
-        },
+        Err(_) => !has_a_note || is_there(mark).unwrap_or(true),
     };
     ensure!(relay.is_public() || may_be_trusted(), untrusted(url, "--relay-only --trust-relay"));
     Ok(())
@@ -120,7 +111,9 @@ pub fn trusted_spare(data: &Path, ticket: &Ticket, given: &[RelayUrl]) -> Option
     let url = ticket.spare.clone()?;
     let mark = data.join(ticket.secret.name()).join(mark_of(&url));
     if given.contains(&url) {
-        let _hide_has_warned = leave(mark, String::new());
+        let _hide_has_warned = within(LISTING, move || {
+            Ok(skidline_net::is_there(&mark)? || std::fs::File::create(mark).is_ok())
+        });
     } else if !(Relay::At { url: url.clone(), certificate: None }).is_public()
         && !within(LISTING, move || Ok(skidline_net::is_there(&mark)?)).unwrap_or(false)
     {
@@ -128,14 +121,6 @@ pub fn trusted_spare(data: &Path, ticket: &Ticket, given: &[RelayUrl]) -> Option
         return None;
     }
     Some(url)
-}
-
-/// Makes a file unless it is there. It waits for no sync.
-fn leave(path: PathBuf, text: String) -> io::Result<()> {
-    within(LISTING, move || match skidline_net::is_there(&path)? {
-        true => Ok(()),
-        false => Ok(std::fs::File::create_new(path)?.write_all(text.as_bytes())?),
-    })
 }
 
 fn mark_of(relay: &RelayUrl) -> String {
@@ -160,7 +145,6 @@ pub fn hide(
     ensure!(relay.is_public() || trusted(url), untrusted(url, "--trust-relay"));
     let (folder, mark, url) = (data.join(ticket.secret.name()), mark_of(url), url.to_string());
     let own = locker.saved_in().map(Path::to_path_buf);
-    let _the_other_two_are_warned_of = leave(afar(&ticket.secret), url.clone());
     let note = move |folder: PathBuf| {
         if std::fs::read_to_string(folder.join(NOTE)).is_ok_and(|noted| noted == url) {
             return Ok(());

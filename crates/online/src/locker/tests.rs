@@ -76,6 +76,21 @@ fn a_latecomer_takes_no_seat_of_one_who_gave_no_name() {
     assert!(!is_taken_by("Dan") && is_taken_by("login"));
 }
 
+#[test]
+fn a_saved_name_is_replaced_whole() {
+    let race = lost(&[(Some("Bob"), 0)]);
+    let locker = Locker::of_a_lost_seat(race.path(), &None).unwrap().unwrap();
+    let old = race.path().join("old");
+    fs::hard_link(locker.folder.join(NAME), &old).unwrap();
+    locker.name(Some("Rob".into()));
+    // A slow disk is not waited for.
+    assert!((0..3000).any(|_| {
+        std::thread::sleep(RETRY);
+        name_in(&locker.folder).as_deref() == Some("Rob")
+    }));
+    assert_eq!(fs::read_to_string(old).unwrap(), "Bob", "a crash could have torn it");
+}
+
 /// As on a full disk, no new file can be made: the path has room for the name's, and not for a temporary one.
 #[test]
 #[cfg(target_os = "linux")]
