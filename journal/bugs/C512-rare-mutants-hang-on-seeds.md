@@ -9,10 +9,14 @@ By reading. `heir_skips_streams` needs 123,749 of its 400,000 seeds, and a chang
 They are found by sampling, on several threads.
 
 ## What was done
-A panic now counts only below the first break, so one commit always gives one verdict. The ten rare mutants have no scripted runs yet.
+A panic now counts only below the first break, so one commit always gives one verdict.
+Six of the ten rare mutants now have runs of 8 to 11 steps that are written out (`check/holders/plots.rs`). Each was cut down from the first seed that broke it, by leaving out every step that it did not need.
+Four break whatever the liars' marks are, and the other two on 10 and 28 draws of 200, so each gets 500.
+
+The four of the timed models still hang on their seeds: `quick_to_change`, `any_vote_clears_doubt`, `any_height_clears_doubt` and `void_certificate_kept`. Those draw each delay as a message is sent, and have no list of steps to write out.
 
 ## Tests
-Two tests in `crates/model/src/check/sample/tests.rs`. The rest has none.
+Two tests in `crates/model/src/check/sample/tests.rs`. `the_plots_break_no_claim` in `crates/model/tests/holders.rs`. The rest has none.
 
 ## Cost
 None.

@@ -25,7 +25,7 @@ use itertools::Itertools;
 use crate::code;
 pub use case::Case;
 pub use claims::{Claim, Sight};
-pub use holders::{Design, Drops, release, silence};
+pub use holders::{Design, Drops, plots, release, silence};
 pub use leaving::leave;
 pub use search::search;
 pub use timed::{Field, agree, decide, declare, impose, race};

@@ -2,7 +2,7 @@
 
 use skidline_model::check::Drops::*;
 use skidline_model::check::Sight::*;
-use skidline_model::check::{Claim, Design, release, silence};
+use skidline_model::check::{Claim, Design, plots, release, silence};
 use skidline_sync::MAX_SEATS;
 use skidline_sync::wire::{minority, quorum};
 
@@ -65,4 +65,15 @@ fn silent_seats_need_a_strike_just_if_their_own_verdicts_would_tip_the_jury() {
             }
         }
     }
+}
+
+/// So it is the damage that breaks them in `mutants.rs`.
+#[test]
+fn the_plots_break_no_claim() {
+    plots::an_heir_hears_an_old_presence().assert_sound(&[]);
+    plots::a_forked_verdict_tips_the_jury().assert_sound(&[]);
+    plots::two_restart_in_a_halt().assert_sound(&[]);
+    plots::poor_lines_lack_an_input().assert_sound(&[]);
+    plots::a_strike_beside_drops().assert_sound(&[]);
+    plots::a_removal_is_recorded_unheard().assert_sound(&[]);
 }

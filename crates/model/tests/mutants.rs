@@ -25,7 +25,7 @@ mod code {
 
 use check::{
     Case, Claim, Design, Drops, Field, Findings, Vote, agree, decide, declare, impose,
-    out_at_the_finish, race, release, search, silence, turn, walk,
+    out_at_the_finish, plots, race, release, search, silence, turn, walk,
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -118,7 +118,7 @@ fn all_but_one(seats: usize) -> Design {
 
 mutants! {
     stranger_counts_itself breaks SettledIsFinal in words(4, 1);
-    #[ignore] removals_ignored breaks SettledIsFinal in words(7, 1);
+    removals_ignored breaks SettledIsFinal in |_| plots::a_removal_is_recorded_unheard();
     old_life_counts breaks SettledIsFinal in words(4, 1);
     longer_log_counts breaks SettledIsFinal in words(4, 1);
     old_reports_will_do breaks SettledIsFinal in words(4, 1);
@@ -144,17 +144,17 @@ mutants! {
     kept_before_halts breaks SettledIsFinal in holders(4, 1);
     vote_without_cells breaks NoDeadlock in holders(4, 1);
     no_complaint_of_acks breaks NoDeadlock in holders(5, 1);
-    #[ignore] keeps_past_drops breaks NoDeadlock in holders(4, 1);
+    keeps_past_drops breaks NoDeadlock in |_| plots::a_strike_beside_drops();
     deciding_is_enough breaks SettledIsFinal in holders(6, 1);
-    #[ignore] heir_skips_streams breaks NoDeadlock in |claim| release(Design::on_holders(4).only(claim), 0..400_000);
-    #[ignore] any_presence_will_do breaks SettledIsFinal in holders(6, 1);
+    heir_skips_streams breaks NoDeadlock in |_| plots::two_restart_in_a_halt();
+    any_presence_will_do breaks SettledIsFinal in |_| plots::an_heir_hears_an_old_presence();
 
 
     jury_under_a_quorum breaks ADropTakesAQuorum in holders(8, 1);
-    #[ignore] judges_off_the_jury breaks SettledIsFinal in holders(8, 1);
+    judges_off_the_jury breaks SettledIsFinal in |_| plots::poor_lines_lack_an_input();
     own_verdict_decides breaks NoDeadlock in runs_of(all_but_one(6).liars(1));
     one_of_any_jury_is_outvoted breaks ADropTakesAQuorum in runs_of(all_but_one(6));
-    #[ignore] firm_as_if_nobody_were_outvoted breaks SettledIsFinal in runs_of(all_but_one(6).forking());
+    firm_as_if_nobody_were_outvoted breaks SettledIsFinal in |_| plots::a_forked_verdict_tips_the_jury();
     nobody_is_outvoted breaks NoStrikeIsNeeded in |_| silence(all_but_one(8), 2, 0);
 
     one_lacked breaks HadCounts in struck_juror;

@@ -8,6 +8,7 @@ mod calm;
 mod dice;
 mod fate;
 mod heir;
+pub mod plots;
 mod process;
 mod signed;
 mod strike;
@@ -18,11 +19,11 @@ use std::ops::Range;
 use skidline_sync::wire::Deadlines;
 use skidline_sync::{Seat, Seats};
 
-use super::sample::sample;
+use super::sample::{Run, sample};
 use super::{Claim, Findings, code};
 use dice::Dice;
 use signed::{BASE, Step};
-use world::World;
+use world::{Opening, World};
 
 /// How many jurors must lack an input for it to be dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,16 +99,18 @@ impl Design {
 pub fn release(design: Design, seeds: Range<u64>) -> Findings {
     sample(design.only, seeds, |rng, run| {
         let mut dice = Dice::new(design, rng);
-        let mut world = World::new(design, dice.opening(), run);
-        for step in dice.steps() {
-            world.take(step);
-        }
-        // The two sides of a fork find the proof, and the race is void.
-        if !design.forks {
-            world.calm();
-        }
-        world.run
+        play(design, dice.opening(), &dice.steps(), run)
     })
+}
+
+fn play(design: Design, opening: Opening, steps: &[Step], run: Run) -> Run {
+    let mut world = World::new(design, opening, run);
+    steps.iter().for_each(|&step| world.take(step));
+    // The two sides of a fork find the proof, and the race is void.
+    if !design.forks {
+        world.calm();
+    }
+    world.run
 }
 
 /// So many seats fall silent in one frame. The last input of the first has reached only `had` of the rest by their deadlines.
