@@ -18,3 +18,6 @@ The first version to change a stored type has to freeze 5 and 6 together.
 - Two results of versions 5 and 6 would have named every signer of their two starts as having voted twice.
 - `rulings.json` names no version. It takes that of its replay.
 - A peer of version 5 greets nobody unasked, and its datagrams are encrypted. So the greeter opens them with that version's key.
+
+## How it was checked
+Besides the fixtures, `5b4cea25` simulated 90 races with quitters, leavers and forks. `replay` of both versions printed the same for each.

@@ -21,6 +21,8 @@ Past the signed state a file may follow a fork that the proof is not of, so a di
 The league could ignore a removal after the standings. That was not built: a true quitter would then keep its place by a friend's void, and the same liars could forge the standings.
 Since [L316](L316-a-friends-void.md) such a void gains them nothing, unless they forge a finisher too. `a_void_ranks_nobody_by_a_removal_that_nothing_confirms` in `crates/league/tests/service/known_issues.rs` is expected to fail.
 
+No new version mends it. A quorum needs no forgery: it can strike the victim and time it out by its own marks, which every replay must confirm (X11).
+
 ## Tests
 The tests of `crates/lab/tests/holes.rs` that begin with `a_replay`. `a_replay_does_not_confirm_a_void_with_a_removal_that_its_marks_deny` failed before. Two more show a true removal confirmed, and the first two dodges named.
 Of 480 simulated races with a fork and a seat that was killed, quit or was cut off, 340 were void with a removal. Each of the 1,596 files of a seat with that result confirmed it alone.

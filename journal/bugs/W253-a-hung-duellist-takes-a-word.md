@@ -13,7 +13,7 @@ It takes two prevotes at least (`Facts::witnesses`), also to second an admission
 
 ## What is left
 If its kart crosses the line in a hang of over 11 s, the rival can say that it did not. The node has no physics to tell by. To refuse would leave every duel with a hung game without a result, so that was not built.
-A record that left the place open would not help: the rival then writes the finish alone.
+A record that left the place open would not help: the rival then writes the finish alone. Nor would a new field, since neither the hung node nor a league has the physics to judge it by.
 
 ## Tests
 The W253 row of `crates/lab/tests/bugs/table.rs` failed on 18 seeds of 20, and now on none. `crates/sync/src/node/tests/proposals.rs` has the rule, and `a_hung_duellist_keeps_a_place_that_it_has_not_seen`, which is expected to fail.

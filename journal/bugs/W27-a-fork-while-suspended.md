@@ -22,6 +22,7 @@ The W27 rows of `crates/lab/tests/bugs/table.rs`. `crates/sync/src/node/tests/fo
 
 ## Cost
 A new part, in version 6. For each seat that is out and sending, two sheets a second on each link: about 30 bytes each with a button, and 190 with a stick.
+With three of eight 500 ms late, the most upload went from 369 to 368 kbit/s with buttons, and from 514 to 544 with sticks.
 A late seat costs up to one signature check a frame, as a racing one does, and 15 s of its claims in memory.
 
 ## What failed
