@@ -15,6 +15,8 @@ A probe names the race and the seat, and only that seat answers. So `Transport` 
 ## What failed
 On paper, a plain echo: a rival's own program would return the token, and rivals are the likeliest victims. To answer only known addresses would stop a peer from being followed whose replies come from another address than it is written to, as with IPv6's temporary ones.
 
+At first only the last token was kept. A tester had a far seat come back from four ports at once, and it took up to 13 s to race again. The last 64 are kept now (`udp/probe/tests.rs`).
+
 ## Tests
 `a_seat_is_not_followed_to_an_address_that_has_never_answered` and `no_other_seat_and_no_peer_of_another_race_answers_for_a_seat` in `crates/net/tests/udp.rs`.
 

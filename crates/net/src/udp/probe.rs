@@ -3,6 +3,7 @@
 //! A datagram's tag proves who made it, and not where it was sent from. So a random token goes to that address
 //! alone, and must come back. Only the seat that it names returns it, or a cheater could name a rival's address.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -12,6 +13,8 @@ use crate::fresh_life;
 
 /// A seat's datagrams bring on no more probes than one in this time.
 const PAUSE: Duration = Duration::from_millis(50);
+/// So an answer has over 3 s to come.
+const MOST_ASKED: usize = 64;
 /// No datagram of a race begins so, since there is no such seat.
 const MAGIC: &[u8] = b"\x7fprobe";
 
@@ -46,18 +49,19 @@ impl Probe {
     }
 }
 
-/// An address at which a seat is said to be.
-#[derive(Clone, Copy, Debug, Default)]
+/// The addresses at which a seat is said to be. It may write from several at once.
+#[derive(Debug, Default)]
 pub struct Candidate {
-    asked: Option<(SocketAddr, Probe)>,
-    has_answered: bool,
+    /// Oldest first.
+    asked: VecDeque<(SocketAddr, Probe)>,
+    proved: Option<SocketAddr>,
     next_probe: Time,
 }
 
 impl Candidate {
-    /// The address, once it has answered.
+    /// The last to have answered.
     pub fn proved(&self) -> Option<SocketAddr> {
-        self.asked.map(|it| it.0).filter(|_| self.has_answered)
+        self.proved
     }
 
     /// The probe to send to `address`, if one is due.
@@ -67,25 +71,29 @@ impl Candidate {
         (race, seat): (Bytes<16>, Seat),
         now: Time,
     ) -> Option<Probe> {
-        if self.proved() == Some(address) || now < self.next_probe {
+        if self.proved == Some(address) || now < self.next_probe {
             return None;
         }
-        let fresh = || Probe { is_answer: false, seat, race, token: fresh_life() };
-        let probe = self.asked.filter(|it| it.0 == address).map_or_else(fresh, |it| it.1);
-        *self = Candidate {
-            asked: Some((address, probe)),
-            has_answered: false,
-            next_probe: now + PAUSE,
-        };
+        if self.asked.len() == MOST_ASKED {
+            self.asked.pop_front();
+        }
+        let probe = Probe { is_answer: false, seat, race, token: fresh_life() };
+        self.asked.push_back((address, probe));
+        self.next_probe = now + PAUSE;
         Some(probe)
     }
 
     pub fn handle_answer(&mut self, answer: Probe) {
-        self.has_answered |= self.asked.is_some_and(|it| it.1.token == answer.token);
+        if let Some(at) = self.asked.iter().position(|it| it.1.token == answer.token) {
+            self.proved = self.asked.drain(..=at).next_back().map(|it| it.0);
+        }
     }
 
     /// Gives up an address that has answered.
     pub fn take_proved(&mut self) -> Option<SocketAddr> {
-        self.proved().inspect(|_| (self.asked, self.has_answered) = (None, false))
+        self.proved.take()
     }
 }
+
+#[cfg(test)]
+mod tests;
