@@ -26,4 +26,4 @@ The W46 rows of `crates/lab/tests/bugs/table.rs`. The model's `out_at_the_finish
 `a_quitter_among_four_is_last_though_a_liar_calls_it_heard` in `known_issues.rs` is expected to fail.
 
 ## Cost
-[Version 6](../version-6.md). Among five, three seats can time out a suspended one, where it took four. Among eight, four can while at most six race, where it took five. Those are still more than can be faulty, but so many liars could only deny a result before.
+[Version 6](../version-6.md). Among five, three seats can time out a suspended one, where it took four. Among eight, four can while at most six race, where it took five. Those are still more than can be faulty, but so many liars could only deny a result before ([W624](W624-most-of-a-shrunken-race-accuse.md)).

@@ -3,15 +3,20 @@
 use skidline_lab::plan::Plan;
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
-use skidline_lab::sim::Sim;
+use skidline_lab::sim::{Finished, Sim};
 use skidline_lab::trace::Entry;
-use skidline_sync::{Frame, Seat};
+use skidline_sync::{Frame, RaceResult, Seat};
+
+fn race(name: &str) -> (Plan, Finished) {
+    let path = format!("../../scenarios/holes/{name}.toml");
+    let plan = Plan::new(Scenario::load(path.as_ref()).unwrap(), Seed(1));
+    let finished = Sim::new(&plan).finish();
+    (plan, finished)
+}
 
 /// Each frame after which seat 0 settled none for a second, in a race that ends with a result.
-fn stops(race: &str) -> Vec<Frame> {
-    let path = format!("../../scenarios/holes/{race}.toml");
-    let plan = Plan::new(Scenario::load(path.as_ref()).unwrap(), Seed(1));
-    let (record, seat) = (Sim::new(&plan).finish().record, Seat::new(0).unwrap());
+fn stops(name: &str) -> Vec<Frame> {
+    let (record, seat) = (race(name).1.record, Seat::new(0).unwrap());
     assert!(record.results[seat].is_some());
     let settled = Vec::from_iter(record.traces[seat].iter().filter_map(|line| match line.entry {
         Entry::Settle { frame, .. } => Some((line.t, frame)),
@@ -30,4 +35,14 @@ fn a_race_waits_fifteen_seconds_past_its_standings_until_the_votes_come() {
 #[test]
 fn a_minority_of_five_starves_no_rivals_game() {
     assert_eq!(stops("two-of-five-keep-back-their-words"), []);
+}
+
+#[test]
+#[should_panic(expected = "known issue W624")]
+fn three_of_five_who_will_not_hear_a_rival_do_not_remove_it() {
+    let (plan, finished) = race("three-accusers-after-four-leaves");
+    let files = finished.record.results.0.iter().flatten();
+    let mut results =
+        files.map(|it| RaceResult::from_json(it).unwrap().verify(&plan.roster).unwrap());
+    assert!(results.all(|it| !it.removed.contains(&Seat::new(4).unwrap())), "known issue W624");
 }
