@@ -1,6 +1,6 @@
 # W46. One liar kept a quitter's seat
 
-**State:** fixed while the liars and the absent player are together a minority. Open among three and four. **Found by:** the search.
+**State:** fixed while the liars and the absent player are together a minority. Open among three and four, and where a race has shrunk far. **Found by:** the search.
 
 ## How it showed
 A seat quit while it was out, and one liar went on calling it heard. It was never timed out, and its idle kart kept its place. That was so among four or five, and wherever a bare quorum raced.
@@ -9,21 +9,21 @@ A seat quit while it was out, and one liar went on calling it heard. It was neve
 A window ran only on a quorum's marks, and one that doesn't run counts at the finish as the seat's having been heard.
 
 ## Fix
-With `m` for a minority, the absent seat is one of the `m`, so at most `m − 1` racers lie. Its window now runs if all racers but `m − 1` miss it, and they are more than `m` (`protocol/roll.rs::needed_to_miss`). Replays of version 5 keep the old count.
+With `m` for a minority, the absent seat is one of the `m`, so at most `m − 1` racers lie. Its window now runs if all racers but `m − 1` miss it, and they are more than a minority of the roster (`protocol/roll.rs::needed_to_miss`). Replays of version 5 keep the old count.
 
 ## What is left
-A whole minority of liars can keep an absent seat, as one can among three or four. Three things limit what any rule can do there.
+A whole minority of liars can keep an absent seat, as one can among three or four. So can one once eight have shrunk to six or five, since fewer marks than a quorum would let a minority of the roster [remove an honest seat](W624-most-of-a-shrunken-race-accuse.md). Three things limit what any rule can do there.
 
 - **It can't rank that seat last.** The honest racers are no quorum, so the liar withholds any result that it dislikes. The race is then rated by its standings, which have the kart where it coasted.
 - **It can't stop friends.** A liar with the quitter's key signs whatever is asked for, and the run is then that of a player who stays and idles, and has that place by right.
 - **No count of marks tells the cases apart.** Among four, two say unheard and one heard both when one liar shields a quitter and when two accuse a rival. To believe the two would let a team remove its opponent, which cheaters have a reason to do.
 
 So the most to be had is no result in place of this one, and only where the quitter is honest. A voter could refuse a finish until it has itself heard each seat that was out. Then one liar that is out denies any result of three or four, by
-showing itself to one voter alone, and so does an honest seat with one link that dies after the finish. To prevent that, only signed and dated signs of life could count, which times out an honest seat that is deaf or has no clock yet. Neither was built.
+showing itself to one voter alone, and so does an honest seat with one link that dies after the finish. To prevent that, only signed and dated signs of life could count, which times out an honest seat that is deaf or has no clock yet. Neither was built. **That refusal is the fix left to try**, since no result is better than this one.
 
 ## Tests
 The W46 rows of `crates/lab/tests/bugs/table.rs`. The model's `out_at_the_finish` draws the liars and who races, for 3 to 12 seats, with mutants for a quorum, a majority and `m` marks.
-`a_quitter_among_four_is_last_though_a_liar_calls_it_heard` in `known_issues.rs` is expected to fail.
+`a_quitter_among_few_is_last_though_a_liar_calls_it_heard` in `known_issues.rs` is expected to fail.
 
 ## Cost
-[Version 6](../version-6.md). Among five, three seats can time out a suspended one, where it took four. Among eight, four can while at most six race, where it took five. Those are still more than can be faulty, but so many liars could only deny a result before ([W624](W624-most-of-a-shrunken-race-accuse.md)).
+[Version 6](../version-6.md). Among five, three seats can time out a suspended one, where it took four. Among eight, four can while at most six race, where it took five. Those are still more than can be faulty, but so many liars could only deny a result before.

@@ -38,11 +38,10 @@ fn a_minority_of_five_starves_no_rivals_game() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W624")]
 fn three_of_five_who_will_not_hear_a_rival_do_not_remove_it() {
     let (plan, finished) = race("three-accusers-after-four-leaves");
     let files = finished.record.results.0.iter().flatten();
     let mut results =
         files.map(|it| RaceResult::from_json(it).unwrap().verify(&plan.roster).unwrap());
-    assert!(results.all(|it| !it.removed.contains(&Seat::new(4).unwrap())), "known issue W624");
+    assert!(results.all(|it| !it.removed.contains(&Seat::new(4).unwrap())), "it is removed");
 }

@@ -171,7 +171,7 @@ class Roll:
     def time_windows(self, frame, marks):
         members = len(self.members | marks.keys())
         quorum, minority = QUORUM[max(1, members)], (members - 1) // 2
-        enough = min(quorum, max(len(marks) - (minority - 1), minority + 1))
+        enough = min(quorum, max(len(marks) - (minority - 1), (len(self.log.seats) - 1) // 2 + 1))
         blank = {seat for seat in self.active & marks.keys() if self.places[seat].counted < self.places[seat].since}
         for seat in sorted(self.members):
             place, deaf = self.places[seat], {by for by, mark in marks.items() if mark["unheard"] >> seat & 1}

@@ -252,7 +252,6 @@ pub const ROWS: &[Row] = &[
     row("W27", "fork-that-is-overtaken-at-once", &[VoidIfForked(3)]),
     row("W620", "a-quitter-is-resumed-in-the-last-frame", &[Last(0)]),
     row("W621", "the-only-witness-crashes", &[Void]),
-    row("W46", "a-quitter-wins-beside-a-liar", &[Removes(4)]),
     row("W46", "a-quitter-and-a-liar-among-five", &[Removes(4), Last(4)]),
     row("W46", "two-of-four-accuse-a-seat-that-was-out", &[Keeps(&[3]), ResultFor(&[3])]),
     row("W46", "a-quitter-a-liar-and-a-slow-seat-among-six", &[Removes(4), Keeps(&[5])]),
