@@ -1,6 +1,6 @@
 # W313. One glitch that repeats removes a player whose state is big
 
-**State:** open. **Found by:** a tester.
+**State:** fixed in part. **Found by:** a tester.
 
 ## How it showed
 With 1 MiB at 100 ms on uplinks of 1 Mbit, it was removed in 6 of 6. At 25 ms and 10 Mbit, in 0 of 4.
@@ -9,10 +9,15 @@ With 1 MiB at 100 ms on uplinks of 1 Mbit, it was removed in 6 of 6. At 25 ms an
 The fetch takes over 3 s, and the seat goes on differing meanwhile.
 
 ## What was done
-No fix was tried.
+A repair fetches only the pieces whose hashes differ from those of its own wrong state (`recovery/fetch.rs::beside`). The snapshot is a tree of hashes, so that takes one round trip for each level.
+
+## What is left
+That does not mend the race which showed it. In the karts, a glitch has spoiled three quarters of the extra state by the next checkpoint.
+To wait for a slow fetch would. But until that has come, the seat can't tell itself from one whose physics is wrong for good, which must be removed within three checkpoints
+(`a_fetch_that_is_too_slow_does_not_put_off_the_removal_of_a_divergent_peer`). So only a quicker fetch can do better.
 
 ## Tests
-`a_glitch_in_a_big_state_removes_nobody` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+`only_the_pieces_that_a_glitch_has_spoiled_are_fetched` in `crates/sync/tests/session/divergence.rs`. `a_glitch_in_a_big_state_removes_nobody` in `crates/lab/tests/bugs/known_issues.rs` is still expected to fail.
 
 ## Cost
-None.
+A repair hashes its own state once more.

@@ -1,6 +1,7 @@
 //! Fetching a certified snapshot from several peers at once, believing none of them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::protocol::checkpoint::Checkpoint;
@@ -36,6 +37,7 @@ pub struct Fetch {
     /// How often each peer has sat on pieces since it last delivered one.
     failures: PerSeat<u32>,
     began: Time,
+    similar: Option<Arc<Snapshot>>,
 }
 
 impl Fetch {
@@ -57,7 +59,13 @@ impl Fetch {
             answered: PerSeat::default(),
             failures: PerSeat::default(),
             began: now,
+            similar: None,
         }
+    }
+
+    /// Has it ask for no piece that a `similar` snapshot has too. A glitch leaves most of a big state as it should be.
+    pub fn beside(self, similar: Option<Arc<Snapshot>>) -> Fetch {
+        Fetch { similar, ..self }
     }
 
     pub fn checkpoint(&self) -> &Checkpoint {
@@ -154,6 +162,20 @@ impl Fetch {
         if !self.missing.contains_key(&id) {
             return;
         }
+        if !self.place(id, bytes) {
+            return self.windows[from] = 0;
+        }
+        if let Some(request) = self.missing.remove(&id).flatten().filter(|it| it.of == from) {
+            self.answered[from] = self.answered[from].max(request.at);
+        }
+        if self.windows[from] > 0 {
+            self.windows[from] = (self.windows[from] + 1).min(PIECES_IN_FLIGHT);
+        }
+        (self.delivered_at[from], self.failures[from]) = (Some(now), 0);
+    }
+
+    /// Keeps a piece if it is genuine, and notes those that it has the hashes of.
+    fn place(&mut self, id: PieceId, bytes: &[u8]) -> bool {
         let (level, index) = (usize::from(id.level), id.index as usize);
         let above = self.levels.get(level + 1);
         let top = &self.checkpoint.outline.top.0[..];
@@ -162,23 +184,21 @@ impl Fetch {
         let genuine = Hash::of(bytes).0 == expected;
         match self.levels[level].chunks_mut(PIECE).nth(index) {
             Some(place) if genuine && place.len() == bytes.len() => place.copy_from_slice(bytes),
-            _ => return self.windows[from] = 0,
+            _ => return false,
         }
-        if let Some(request) = self.missing.remove(&id).flatten().filter(|it| it.of == from) {
-            self.answered[from] = self.answered[from].max(request.at);
-        }
+        let similar = self.similar.clone();
         if let Some(level) = id.level.checked_sub(1) {
             let first = index * PIECE / size_of::<Hash>();
             for index in first..first + bytes.len() / size_of::<Hash>() {
                 let id = PieceId { level, index: index as u32 };
-                self.missing.insert(id, None);
-                self.unasked.push_back(id);
+                let own = similar.as_ref().and_then(|it| it.piece(id));
+                if !own.is_some_and(|own| self.place(id, own)) {
+                    self.missing.insert(id, None);
+                    self.unasked.push_back(id);
+                }
             }
         }
-        if self.windows[from] > 0 {
-            self.windows[from] = (self.windows[from] + 1).min(PIECES_IN_FLIGHT);
-        }
-        (self.delivered_at[from], self.failures[from]) = (Some(now), 0);
+        true
     }
 
     pub fn is_complete(&self) -> bool {

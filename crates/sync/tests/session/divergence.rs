@@ -52,3 +52,15 @@ fn a_duellist_that_repairs_a_glitch_has_both_states_and_its_rival_neither() {
         assert_eq!(sound, None);
     }
 }
+
+/// The whole of it would take longer than two checkpoints to come.
+#[test]
+fn only_the_pieces_that_a_glitch_has_spoiled_are_fetched() {
+    let mut table = Table::new(4, &Config::default());
+    for game in table.peers.iter_mut().map(|peer| peer.session.game_mut()) {
+        (game.padding, game.overtime) = (2 << 20, 120);
+    }
+    table.peers[0].session.game_mut().glitch = Some((Frame(170), u32::MAX));
+    table.finish(0..4);
+    assert_eq!(table.statement(0..4).removed, []);
+}
