@@ -10,6 +10,7 @@ After one and a half windows, `protocol/roll.rs` takes a seat that is merely hea
 
 ## What was done
 The leaver knows who can vote, and signs that it is `Needed` until enough can. The roll then keeps it. See [the one rule for leaving](../when-a-leaver-may-go.md).
+The search then found a seat that had just gone deaf, and still said that it could vote. So a voter must hear somebody too.
 
 ## Tests
 The R228 rows of `crates/lab/tests/bugs/table.rs`. `leavers_take_no_quorum_with_them` in `crates/model/tests/roll.rs`, and the mutant `roll_alone_counts`.

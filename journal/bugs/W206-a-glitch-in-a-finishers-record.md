@@ -25,4 +25,4 @@ The leaver's own glitch could hide every crossing, so for its own vote it waits 
 The W206 row of `crates/lab/tests/bugs/table.rs` failed on 4 seeds of 20, the first among them, and now on none.
 
 ## Cost
-Among three, a seat that leaves after someone has crossed the line stays until the next checkpoint, or the finish, and a rerun.
+Among three, a seat that leaves after someone has crossed the line stays until the next checkpoint, or the finish, and a rerun. So does one whose own vote the record needs, and if the race stands still before that, it waits like any needed leaver.

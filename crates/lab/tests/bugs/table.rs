@@ -308,6 +308,8 @@ pub const ROWS: &[Row] = &[
     row("R227", "a-leave-in-a-long-cut", &[ResultFor(&[1, 2, 3, 4, 5, 6, 7]), Last(0)]),
     row("R228", "a-leave-beside-a-deaf-seat", &[ResultFor(&[1, 2]), Last(0)]),
     row("R228", "a-leave-beside-a-seat-that-is-deaf-for-long", &[ResultFor(&[1, 2]), Last(0)]),
+    // The checker does not see that this leaver is needed, and demands its removal.
+    row("R228", "a-leave-just-after-another-goes-deaf", &[ResultFor(&[1])]).unchecked(),
     row("R229", "a-leave-in-the-losers-hitch", &[ResultFor(&[0, 1])]),
     row("R229", "both-leave-in-the-losers-hitch", &[ResultFor(&[0])]),
     row("R271", "all-games-load-for-twelve-seconds", &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved]),

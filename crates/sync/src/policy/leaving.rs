@@ -73,10 +73,13 @@ pub fn may_go(facts: &Facts) -> bool {
 }
 
 /// The members that tell this peer themselves that they can vote: their process is admitted, has caught up and may
-/// halt, and their game runs.
+/// halt, it hears somebody, and its game runs.
 pub fn voters(facts: &Facts) -> Seats {
     let votes = |seat: Seat, its: &Report| {
-        its.heard.contains(seat) && !its.legacy.is_partial && its.need != Need::Game
+        its.heard.contains(seat)
+            && its.heard.len() > 1
+            && !its.legacy.is_partial
+            && its.need != Need::Game
     };
     facts.network.heard(facts.log()) & facts.network.reporting(votes)
 }
