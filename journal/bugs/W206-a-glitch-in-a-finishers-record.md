@@ -22,7 +22,7 @@ Among three, a voter needs that place to follow from a checkpoint that is borne 
 The leaver's own glitch could hide every crossing, so for its own vote it waits for the next checkpoint. A finisher that leaves before its run-out can still be recorded with no place if the one honest voter's state hides that crossing too. That costs only the leaver. A duel is as [W24](W24-a-glitch-that-nobody-contradicts.md) left it.
 
 ## Tests
-The W206 row of `crates/lab/tests/bugs/table.rs` failed on 4 seeds of 20, the first among them, and now on none.
+The W206 row of `crates/lab/tests/bugs/table.rs` failed on 4 seeds of 20, the first among them, and now on none. `among_three_a_leaver_votes_for_its_own_removal_only_by_a_state_that_is_borne_out` in `crates/sync/src/node/tests/proposals.rs` has the leaver's own vote.
 
 ## Cost
 Among three, a seat that leaves after someone has crossed the line stays until the next checkpoint, or the finish, and a rerun. So does one whose own vote the record needs, and if the race stands still before that, it waits like any needed leaver.
