@@ -9,7 +9,8 @@ Eight seats restarted in turn across the world. In one order there was no result
 A vote on an admission splits with one on a record. Two splits running take so long that half of the seats have no vote.
 
 ## What was done
-[The unreleased work](../unreleased.md) frees a prevote that has surely lost. It changes the rules of voting, and was not brought over.
+[The unreleased work](../unreleased.md) frees a prevote that has surely lost. [Brought over](../data/lost-prevote.patch), it gives a result on 60 seeds of 60. The models hold, and catch its three mutants.
+But the leavers of `leavers_hand_the_race_over_to_suspended_seats_that_are_still_heard` then stay for 20.2 s, where 20 s are allowed. That is not traced, so it was left out.
 
 ## Tests
 `restarts_in_turn_cost_no_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail. It takes up to 60 seeds.
