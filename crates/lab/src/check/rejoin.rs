@@ -65,7 +65,7 @@ fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Fou
             has_waited(time, is_timely, &calm, &out, allowed)
                 .or_else(|| has_waited(time, is_timely, &mostly_calm, &out, 2 * allowed))
         };
-        kept_out_though_heard(race, scenario, seat, &out, found);
+        kept_out_though_heard(race, seat, &out, found);
         let Some(due) = has_waited(usual) else { continue };
         // A long queue slows each round trip of a fetch, and heavy physics the replay of what was missed.
         // Neither may cost the rest of its race to a seat that was back within its window.
@@ -96,21 +96,14 @@ fn was_timed_out(race: &Evidence, seat: Seat, during: Range<Us>, gap: &Range<Fra
 }
 
 /// No return is owed to a seat that is not calm, or is still loading. Its player sits out all the same.
-fn kept_out_though_heard(
-    race: &Evidence,
-    scenario: &Scenario,
-    seat: Seat,
-    out: &Range<Us>,
-    found: &mut Found,
-) {
+fn kept_out_though_heard(race: &Evidence, seat: Seat, out: &Range<Us>, found: &mut Found) {
     let time = &race.timeliness;
     let heard = time.when(|it| !it.timely.is_empty() && (it.members - it.missed).contains(seat));
     let is_long =
         |it: &Range<Us>| frames(time.shown.at(it.end) - time.shown.at(it.start)) > 2 * RULING;
     let Some(spell) = heard.within(out.clone()).iter().find(is_long) else { return };
-    let bug = if removals::loading_time(scenario) > RULING { "R81" } else { "R7" };
     let what = "was out for over 10 s in which a quorum heard it";
-    found.add_as(Some(bug), seat, time.shown.at(spell.start), what);
+    found.add_as(Some("R7"), seat, time.shown.at(spell.start), what);
 }
 
 /// The frame by which the race had run for `allowed` with the seat timely, within one stretch of `calm`.

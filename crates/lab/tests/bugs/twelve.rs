@@ -1,5 +1,10 @@
 //! The table's races again, with the faulty seat last of twelve. A row's own demands name seats and
 //! count on its quorum, so only the checker's hold here.
+//!
+//! It runs the first row of each bug, or all that `ONLY` picks. `ONLY=` picks every row.
+
+use std::collections::HashSet;
+use std::env;
 
 use skidline_lab::plan::Plan;
 use skidline_lab::scenario::FaultKind;
@@ -12,6 +17,9 @@ use crate::race::Reproducer;
 #[ignore = "takes minutes"]
 fn no_fixed_bug_is_back_with_the_faulty_seat_last_of_twelve() {
     let rows = crate::rows_asked_for().filter(|it| it.is_checked && it.slow.is_none());
+    // All the rows take half an hour of one core.
+    let (mut bugs, is_asked) = (HashSet::new(), env::var("ONLY").is_ok());
+    let rows = rows.filter(|row| bugs.insert(row.bug) || is_asked);
     let plans = Vec::from_iter(rows.filter_map(|row| last_of_twelve(row.race)));
     let mut flaws = String::new();
     let note = |_, report: &skidline_lab::report::Report| {
