@@ -160,7 +160,7 @@ impl<'a> Timeliness<'a> {
     }
 }
 
-fn shown(entry: &Entry) -> Option<Frame> {
+pub fn shown(entry: &Entry) -> Option<Frame> {
     if let Entry::Show { frame, .. } = *entry { Some(frame) } else { None }
 }
 

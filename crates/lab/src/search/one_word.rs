@@ -22,6 +22,7 @@ const EDITS: &[(PartKind, &str, Change, &[i64])] = &[
     (Report, "need", Set, &[0, 1, 2]),
     // A standstill, hidden or feigned.
     (Report, "waited", Set, &[0, 255]),
+    (Report, "spent", Set, &[0, 255]),
     (Report, "is_partial", Set, FLAG),
     (Checkpoint, "fair", Set, FLAG),
     // A window that is stopped or hurried, and a leave that is none.
