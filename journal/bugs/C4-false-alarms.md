@@ -42,6 +42,7 @@ These are rows of the table too. Each was mended by telling the checker a fact t
 - A seat that was timed out was owed no return once its window had run out.
 - The replays say who had crossed the line, and such a seat is owed no removal while the result is slow.
 - A seat that quits after the last frame is heard on it once its cut has healed (`unheard-and-quits-after-the-finish`).
+- A leaver is needed for as long as a deaf seat or a hung game leaves the rest no quorum (`a-leaver-outwaits-a-hung-game`). It must still rank below all who stayed.
 - Outages on all of a seat's links at once are a reason for a longer delay, as they were for a lost input.
 
 | race | it flags | why that is wrong |

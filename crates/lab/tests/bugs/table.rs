@@ -128,6 +128,7 @@ pub const ROWS: &[Row] = &[
     row("L21", "duellists-glitch-in-turn", &[ResultFor(&[0, 1]), Replays(0)]),
     row("X6", "fork-at-the-finish-and-a-long-cut", &[Convicts(7)]),
     row("C4", "heard-only-by-a-dead-seat", &[]),
+    row("C4", "a-leaver-outwaits-a-hung-game", &[ResultFor(&[1])]),
     row("C4", "removal-behind-a-slow-log", &[]),
     row("C4", "both-rivals-silent-at-once", &[]),
     row("C4", "winner-quits-and-the-result-is-slow", &[]),
