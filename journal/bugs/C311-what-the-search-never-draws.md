@@ -1,18 +1,26 @@
-# C311. The gate's searches draw no stick, and at most eight seats
+# C311. The gate's searches drew no stick, and at most eight seats
 
-**State:** open. **Found by:** a review.
+**State:** fixed, but that the audit stops at eight seats, and the rig hangs no game. **Found by:** a review.
 
 ## How it showed
-They found neither W207 nor R232 nor R233. The adversary never draws the `fair` bit, and the rig and the audit stop at eight seats too.
+They found neither W207 nor R232 nor R233. The adversary never drew the `fair` bit, and the rig and the audit stopped at eight seats too.
 
 ## Cause
 `search/conditions.rs` was not extended with those features.
 
 ## What was done
-No fix was tried.
+To add draws to the usual search would have dealt every seed anew. So these are beside it, with seeds of their own.
+
+- `search --wide` draws 2 to 12 seats, sticks, busy buttons, hung games, and leaves that meet cuts, hitches, restarts and the finish. A fifth of its races have a lie of [one word](../one-word.md), such as the `fair` bit. The gate runs 300.
+- `search --adversary --wide` breeds those lies, among up to twelve.
+- The table of fixed bugs runs with the faulty seat last of twelve. All rows take half an hour of one core, and passed once. The gate runs the first of each bug.
+- The rig's `wide` cases have up to twelve seats, sticks, busy buttons, and leaves beside faults. The gate runs two.
+
+## What is left
+The audit has a codec of its own, which knows only the encodings for eight seats. The rig has no liars, and `skidline peer` has no way to make its game hang.
 
 ## Tests
-`the_search_draws_sticks_and_more_than_eight_seats` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+`the_wide_search_draws_what_the_usual_one_does_not` in `crates/lab/src/search/tests.rs`, and `crates/lab/tests/bugs/twelve.rs`.
 
 ## Cost
-None.
+About 20 minutes of one core in the gate, in steps that use every core.

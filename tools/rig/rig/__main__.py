@@ -31,6 +31,8 @@ SHORT = [
     ("crashes/p3-kill-print-record", 1),
     ("crashes/p4-gone", 1),
     ("crashes/p2-lose-disks", 1),
+    ("wide/p12-stick-blow", 1),
+    ("wide/p3-leave-in-a-blow", 1),
     ("crashes/p5-quit-kill", 1),
     ("crashes/p4-one", 1),
     ("crashes/p5-second", 1),
