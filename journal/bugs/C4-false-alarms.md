@@ -1,6 +1,6 @@
 # C4. About a third of the checker's flags were false alarms
 
-**State:** fixed in part. **Found by:** the search.
+**State:** fixed, as far as they are known. **Found by:** the search.
 
 ## How it showed
 
@@ -43,6 +43,8 @@ These are rows of the table too. Each was mended by telling the checker a fact t
 - The replays say who had crossed the line, and such a seat is owed no removal while the result is slow.
 - A seat that quits after the last frame is heard on it once its cut has healed (`unheard-and-quits-after-the-finish`).
 - A leaver is needed for as long as a deaf seat or a hung game leaves the rest no quorum (`a-leaver-outwaits-a-hung-game`). It must still rank below all who stayed.
+- A fork of a stick shows only in the states, since a trace has just the button (`a-fork-of-a-stick`). That counts only in a void race.
+- A liar may call any standings unfair (`a-liar-calls-standings-unfair`).
 - Outages on all of a seat's links at once are a reason for a longer delay, as they were for a lost input.
 
 | race | it flags | why that is wrong |

@@ -28,8 +28,6 @@ KNOWN = [
     # Admissions can pile up. In any rolling case, the judge says something else if a quorum was admitted.
     Known("X3", r".*/rolling-1s", NO_RESULT),
     Known("X3", r".*(-at-finish-many|/finish-lose-6-disks)", "P42 no copy is left anywhere"),
-    # After a lobby of nearly a minute, a seat that crashes at once is never timed out.
-    Known("X7", r".*-slower-lobby", "P17 no result", always=r".*/p8-slower-lobby"),
     # While a seat is missing that may have given up, a record keeps the standings from before.
     Known(
         "X7",

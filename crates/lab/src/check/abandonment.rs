@@ -90,14 +90,20 @@ fn votes_truly(race: &Evidence, life: &Life, found: &mut Found) {
 
 /// Whether no signer called it unfair, or so few that the rest are a quorum. `life` saw it certified at `t`.
 ///
-/// No liar's trace is read, so a liar is taken to have called it unfair wherever an honest seat could have.
+/// No liar's trace is read, so a liar is taken to have called it unfair wherever an honest seat could have, or a rule has it lie in that.
 fn was_called_fair(race: &Evidence, certified: Certified, life: &Life, t: u64) -> bool {
     let Certified { frame, signers, .. } = certified;
     let unfair = signers.filter(|seat| match race.liars.contains(seat) {
+        true if lies_about_fairness(race, seat) => true,
         true => ending::may_miss_one(race, life, frame, race.clocks.at(life, t)),
         false => has_called_unfair(race, seat, frame),
     });
     unfair.is_empty() || (signers - unfair).len() >= quorum(race.seats)
+}
+
+fn lies_about_fairness(race: &Evidence, liar: Seat) -> bool {
+    let rules = race.faults_naming(liar).flat_map(|it| &it.fault.rules);
+    rules.flat_map(|it| &it.edits).any(|it| it.field == "fair")
 }
 
 fn has_called_unfair(race: &Evidence, seat: Seat, frame: Frame) -> bool {

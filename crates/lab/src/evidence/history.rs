@@ -36,6 +36,8 @@ pub struct Ending {
     pub hash: Option<Hash>,
     /// In a void race, the first frame on whose inputs a liar may have signed two verdicts.
     pub forked_verdicts: Frame,
+    /// A trace has only the button, so a fork of a stick shows only in the states.
+    pub has_sticks: bool,
 }
 
 pub struct History<'a> {
@@ -67,7 +69,9 @@ impl<'a> History<'a> {
         lines.sort_by_key(|line| line.frame);
         let mut history = History { lines, unsound, dropped, split: Frame::NEVER };
         let counted_apart = |lines: &[Settled]| {
+            let mut states = lines.iter().filter(|it| !unsound.contains(it.seat)).map(|it| it.hash);
             lines.iter().any(|line| line.inputs.present() != lines[0].inputs.present())
+                || ending.has_sticks && states.next().is_some_and(|a| states.any(|b| a != b))
         };
         let split = history.frames().find(|lines| {
             !two_faced(lines, forkers).is_empty()

@@ -148,8 +148,6 @@ known! {
     steady_seats_among_twelve_take_no_longer_delay, "known issue R10":
         "two-of-twelve-return-beside-liars" => Checked,
         "twelve-on-thin-lines" => Checked;
-    the_checker_knows_a_leaver_that_it_has_not_seen_race, "known issue C4":
-        "a-restarted-game-hangs-from-its-launch" => Checked;
     two_liars_do_not_freeze_the_race_at_will, "known issue R323":
         "bait" => AtMost(StallPercent, 10.0);
 }
