@@ -8,3 +8,5 @@ Each race goes on for 9 s after its fault.
 |---|--:|--:|---|
 | with R232's fix, and races of 22 s | 1,000 | 200 | 9. Four were cuts on `jitter` or `world`, as in R233, and five had 11 or 12 seats on `beyond`, as in [R640](bugs/R640-just-too-far.md) |
 | with trial forms of those two fixes | 2,000 | 300 | 0 |
+| with both, and R8's for a seat that returns | 10,000 | 400 | 0 |
+| with the new rules for leavers and restarts too | 20,000 | 1,000 | 1: [R643](bugs/R643-twelve-sticks-and-a-deaf-seat.md) |

@@ -96,6 +96,11 @@ known! {
     a_liar_whose_word_a_new_process_cannot_match_costs_no_result, "known issue R22":
         "a-restart-beside-a-last-gasp" => ResultFor(&[1]),
         "two-restarts-in-turn-beside-a-black-hole" => ResultFor(&[3]);
+    a_far_seat_that_stalls_every_four_seconds_races_half_of_the_time, "known issue R642":
+        "a-stall-every-four-seconds" => Races(3, 50);
+    #[ignore = "takes many seconds"]
+    a_deaf_seat_among_twelve_with_sticks_gives_nobody_a_longer_delay, "known issue R643":
+        "twelve-sticks-and-a-deaf-seat" => Checked;
     no_seat_is_too_far_to_pass_its_probation, "known issue R7":
         "probation-on-a-far-clumpy-line" => Checked;
     a_far_duel_keeps_its_pace, "known issue W17":

@@ -63,3 +63,11 @@ fn a_button_that_changes_faster_than_the_frames_costs_the_others_no_press() {
     };
     assert_eq!((presses(&signed), signed.last()), (presses(&read), read.last()));
 }
+
+#[test]
+#[should_panic(expected = "known issue W208")]
+fn a_button_that_is_faster_than_the_frames_loses_no_press_of_its_own() {
+    let frames: [&[u64]; 120] = std::array::from_fn(|at| if at < 60 { &[1, 0][..] } else { &[] });
+    let releases = signed(frames).windows(2).filter(|it| it == &[1, 0]).count();
+    assert_eq!(releases, 60, "known issue W208");
+}
