@@ -9,7 +9,7 @@ Every game's thread was busy for the same 12 s in mid-race. All ended `left`, wi
 A node takes a game that is gone for longer than the rejoin window for one that has left, whatever the others do.
 
 ## What was done
-A busy game gives up its seat only once the race has run for a window without it (`policy/ending.rs::has_game_forfeited`). So it fares as a paused process does.
+A busy game gives up its seat only once the race has gone on without it (`policy/ending.rs::has_game_forfeited`). At first that took a whole window of frames. A tester had a game hang for good in a standstill 7 s before the finish, and it kept its place (`a-game-hangs-in-a-standstill`). It now takes 4 s.
 
 ## Tests
 The R271 rows of `crates/lab/tests/bugs/table.rs`.
