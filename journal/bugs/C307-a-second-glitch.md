@@ -12,7 +12,7 @@ A false alarm. The checker knew a glitch that repeats by the first wrong state. 
 Each such glitch is dated by the next frame that is shown, and outlasts the load of any earlier one (`check/state.rs::spoiled`).
 
 ## Tests
-`a_second_glitch_spoils_only_its_own_seats_state` in `crates/lab/tests/check.rs`. Of 20 seeds, one is still flagged, and rightly: a seat that serves the snapshot loses an input.
+`a_second_glitch_spoils_only_its_own_seats_state` in `crates/lab/tests/check.rs`. Also the C307 row of `crates/lab/tests/bugs/table.rs`.
 
 ## Cost
 None.

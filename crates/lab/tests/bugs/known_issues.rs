@@ -153,6 +153,22 @@ known! {
     steady_seats_among_twelve_take_no_longer_delay, "known issue R10":
         "two-of-twelve-return-beside-liars" => Checked,
         "twelve-on-thin-lines" => Checked;
+    a_record_has_the_standings_that_a_leaver_helped_to_certify, "known issue D680":
+        "a-restart-just-after-a-leave" => Checked;
     two_liars_do_not_freeze_the_race_at_will, "known issue R323":
         "bait" => AtMost(StallPercent, 10.0);
+}
+
+#[test]
+fn the_checker_names_the_known_issues_that_it_lets_pass() {
+    let races = [
+        ("X7", "crash-in-a-longer-standstill"),
+        ("X8", "window-stops-in-a-standstill"),
+        ("W24", "glitch-and-a-liar-in-a-duel"),
+        ("W313", "a-repeating-glitch-in-a-big-state"),
+    ];
+    for (bug, race) in races {
+        let verdict = Reproducer::load(race).run(0).report.verdict;
+        assert!(verdict.known.iter().any(|it| it.bug == bug), "{race}:\n{verdict}");
+    }
 }

@@ -130,6 +130,7 @@ pub const ROWS: &[Row] = &[
     row("C4", "a-fork-of-a-stick", &[]),
     row("C4", "a-liar-calls-standings-unfair", &[]),
     row("C4", "a-restarted-game-hangs-from-its-launch", &[]),
+    row("C307", "two-repeating-glitches", &[]),
     row("C4", "heard-only-by-a-dead-seat", &[]),
     row("C4", "a-leaver-outwaits-a-hung-game", &[ResultFor(&[1])]),
     row("C4", "removal-behind-a-slow-log", &[]),
