@@ -11,7 +11,13 @@ use crate::SeatLock;
 pub fn bind_seat(roster: &Roster, seat: Seat, address: SocketAddr) -> io::Result<UdpSocket> {
     UdpSocket::bind(address).or_else(|error| {
         match error.kind() == io::ErrorKind::AddrInUse && SeatLock::is_frozen(roster, seat) {
-            true => UdpSocket::bind((address.ip(), 0)),
+            true => {
+                tracing::warn!(
+                    target: crate::FOR_THE_PLAYER,
+                    "a frozen game has {address}, so this one takes another port. If nobody answers, end both and launch again"
+                );
+                UdpSocket::bind((address.ip(), 0))
+            }
             false => Err(error),
         }
     })

@@ -72,3 +72,15 @@ fn it_reports_a_saved_result_though_the_port_is_taken() {
     let _lingerer = UdpSocket::bind((host(), 8442)).unwrap();
     assert_eq!(peer(&bench, 0, "--seconds 3").ok(), said);
 }
+
+#[test]
+fn it_rejoins_though_its_ports_are_taken_and_says_so() {
+    let (bench, [frozen, _others @ ..]) = racing(8470);
+    frozen.signal(Signal::SIGSTOP);
+    let taken = UdpSocket::bind((host(), 0)).unwrap();
+    let feed = format!("--feed {}", taken.local_addr().unwrap());
+    let output = bench.start(&second(&feed).replace(":0 ", ":8470 ")).finish();
+    let [said, warned] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(said.starts_with("finished") && !said.contains("removed"), "{said}{warned}");
+    assert!(warned.contains("nobody is fed") && warned.contains("another port"), "{warned}");
+}
