@@ -1,6 +1,6 @@
 # D623. One replay with zeros in it stopped `replay`
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for zeros in the first block, which still give status 2. **Found by:** a tester.
 
 ## How it showed
 The tail of a replay was overwritten with zeros, as a power cut leaves it on some file systems. `replay` exited with 2, beside good files too.

@@ -73,7 +73,7 @@ fn a_restarted_writer_begins_on_a_new_line() {
 fn nothing_is_added_to_a_file_that_is_no_trace() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("mine");
-    for text in ["0123abcd", r#"{"statement":""}"#] {
+    for text in ["0123abcd", "{\n  \"race\"", "\n{", r#"{"statement":""}"#] {
         std::fs::write(&path, text).unwrap();
         assert!(open_to_append(&path).is_err());
         assert_eq!(std::fs::read_to_string(&path).unwrap(), text);

@@ -30,8 +30,8 @@ pub fn open_to_append(path: &Path) -> io::Result<File> {
     if file.metadata()?.len() > 0 {
         let mut first = Vec::new();
         (&file).take(5).read_to_end(&mut first)?;
-        // A crash or a power cut can have torn even the first line.
-        let written = first.split(|it| b"\n\0".contains(it)).next().unwrap_or_default();
+        // A power cut can leave zeros.
+        let written = first.split(|&it| it == 0).next().unwrap_or_default();
         if !br#"{"t":"#.starts_with(written) {
             return Err(io::Error::other("it holds something other than a trace"));
         }
