@@ -13,7 +13,7 @@ That rule is gone: every filing that saves anything turns the folio.
 
 ## Tests
 `a_copy_with_new_signatures_gets_a_later_folio` in `crates/league/tests/service/verdicts.rs`.
-`a_result_counts_once_however_often_and_wherever_it_is_sent`, `league load` and the audit demanded one folio for all copies, which was the bug. They now demand that all else is equal, and the first one folio for each set of signatures.
+`a_result_counts_once_however_often_and_wherever_it_is_sent` demanded one folio for all copies, which was the bug. It now demands that all else is equal, and one folio for each set of signatures.
 
 ## Cost
 Receipts of one result can differ in their folio.

@@ -94,8 +94,7 @@ def violations(record, get, database):
             race = request.split("/")[3]
             sent[race] = json.loads(body)["statement"]
             if status == 200:
-                # A copy with new signatures has a later folio.
-                receipts[race].add(json.dumps(opened("receipt", answer) | {"folio": None}))
+                receipts[race].add(json.dumps(opened("receipt", answer)))
     yield from (f"the life {life} was called to {races}" for life, races in calls.items() if len(races) > 1)
     stored = dict(database.execute("SELECT id, result FROM races"))
     yield from (f"the roster of {race} is lost" for race in rosters.keys() - stored.keys())
