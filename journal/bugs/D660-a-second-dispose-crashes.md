@@ -10,9 +10,11 @@ The library forgot the handle before the leave, so the second call was told that
 
 ## Fix
 A peer is busy until its free has returned (`crates/c/src/handles.rs`). Only the call that has freed a peer frees its callbacks.
+Another tester then crashed Mono with `Dispose` just as `DisposeInBackground` started its thread, and hung a game that called it on that thread. The thread is now joined only once it has started, and never by itself.
 
 ## Tests
 `APeerIsBusyWhileItIsDisposedOf` in `crates/c/tests/Misuse.cs`. The tester's case now gives `Busy` and a result, for both calls.
+`AGameThatDisposesOfItsLeaverDoesNotWaitForItself` has the hang. The crash at the thread's start has no test that does not hang on luck.
 
 ## Cost
 None.

@@ -27,19 +27,19 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W16. A player who crossed the line and then left was ranked last](W16-crossed-while-out-and-left.md) | fixed | Its process stays until then, or until the race ends |
 | [W17. One of two ran the race at 13 times its speed, and won](W17-a-duel-is-rushed.md) | fixed | A duel no longer makes up for a pause or an outage, and runs slow beyond 133 ms |
 | [W18. `replay` confirmed a win for a seat that had crashed at 1 s](W18-replay-confirms-false-finishers.md) | fixed | None |
-| [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed, but for a second launch on another machine, or beside a frozen game | If the new process dies too, waking the old one no longer helps: the player has to launch a third |
+| [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed, unless the second launch is still heard after it has been admitted | If the new process dies after the old one has ended, the player has to launch a third |
 | [W20. A player who quit while it was out kept its place, and could win](W20-quit-while-out.md) | fixed | Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum |
-| [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel, and a fault that lasts | A player who is left alone simulates each frame twice, and so do two of three while the third is away |
+| [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel, and a fault that lasts | A player who is left alone simulates each frame twice |
 | [W25. The votes of removed seats could hide from a seat that it was misled](W25-removed-seats-vouch-for-inputs.md) | fixed | None seen |
 | [W26. A player who was out, and quit in a freeze near the line, kept its place](W26-quit-while-out-in-a-freeze.md) | fixed | The result waits a window for such a quitter, and a seat that dies at the line while it is out is last |
-| [W27. Two inputs for one frame didn't void the race if their signer was out](W27-a-fork-while-suspended.md) | fixed in part | Up to 7.5 more claims a second for each seat that is out and sending. If it is over 0.3 s late, a signature check a frame and 151 claims kept |
+| [W27. Two inputs for one frame didn't void the race if their signer was out](W27-a-fork-while-suspended.md) | fixed for every cell that a peer takes in | A new part, in version 6 |
 | [W30. A divergent seat's wrong mark was cleared by the snapshot that it loaded](W30-a-loaded-snapshot-clears-a-wrong-mark.md) | fixed | Two glitches in successive intervals remove a seat that runs behind, as they do any other |
 | [W34. A new process took old reports for the state of the race](W34-old-reports-to-a-new-process.md) | fixed | A new process that hears no quorum may halt a little later |
 | [W45. A seat came back with an early clock, and a good line lost inputs](W45-back-with-an-early-clock.md) | fixed | None measured |
 | [W40. A restart could still undo a settled frame](W40-a-restart-undoes-a-settled-frame.md) | fixed | [R22](R22-new-process-may-not-halt.md) is a little wider |
 | [X10. One glitch in a duel left no result](X10-glitch-in-a-duel.md) | fixed | A cheat in a duel can have its rival simulate each frame twice |
-| [W46. One liar keeps a quitter's seat](W46-a-liar-keeps-an-absent-seat.md) | open |  |
-| [W47. Liars who leave together can remove an honest seat](W47-leavers-outvote-the-rest.md) | open |  |
+| [W46. One liar kept a quitter's seat](W46-a-liar-keeps-an-absent-seat.md) | fixed while the liars and the absent player are together a minority. Open among three and four, and where a race has shrunk far | [Version 6](../version-6.md) |
+| [W47. Liars who left together could remove an honest seat](W47-leavers-outvote-the-rest.md) | fixed | [Version 6](../version-6.md) |
 | [W204. In Bevy, a second race ran on the first race's level](W204-bevy-last-level-stays.md) | fixed | Two games that run at once run `RollbackStartup` at each change of turn |
 | [W205. One liar's frame let a quitter keep its place](W205-a-liar-dates-a-quit.md) | fixed | Where too few honest seats report, a quit is dated by the frames that its own peer has decided |
 | [W206. Among three, one glitch and one cheater gave the wrong winner](W206-a-glitch-in-a-finishers-record.md) | fixed | Among three, a seat that leaves after someone has crossed the line stays until the next checkpoint, or the finish, and a rerun |
@@ -50,18 +50,23 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W211. Beside `rulings.json`, `replay` exited with 0 for damaged files](W211-replay-hides-a-bad-file.md) | fixed | None known |
 | [W253. A duellist whose game hung signed a false place](W253-a-hung-duellist-takes-a-word.md) | fixed for its rival's place, and open for its own | A duellist who leaves waits for its rival's game to come back |
 | [W254. A result that could not be read was taken for none, and a past race for a new one](W254-a-read-error-passes-for-absence.md) | fixed | None known |
-| [W257. A tab said "No result" of a race that had one](W257-a-tab-misses-the-result.md) | fixed | A tab on its result keeps one socket to a standing server for as long as it is open |
+| [W257. A tab said "No result" of a race that had one](W257-a-tab-misses-the-result.md) | fixed, for as long as any rival is there | A tab on its result keeps one socket to a standing server for as long as it is open |
 | [W259. A spectator who reloaded was told "No result"](W259-a-spectator-reloads.md) | fixed | None |
 | [W267. A race that starts with a ranking got a result that its replay rejects](W267-over-before-it-begins.md) | fixed | `SetupError` has one more variant |
 | [W268. A restarted game was told that it had signed input 0 for old frames](W268-told-of-inputs-it-never-gave.md) | fixed | None |
 | [W312. Paused virtual machines rank those who waited last](W312-paused-machines.md) | fixed if the date shows the pause, and open if no clock does | One more reading of a clock in each call |
-| [W313. One glitch that repeats removes a player whose state is big](W313-a-glitch-in-a-big-state.md) | open |  |
-| [W314. Two restarts undid frames that the dead had settled](W314-two-restarts-undo-frames.md) | fixed for up to five members, and open for more | A result is given up for safety |
+| [W313. One glitch that repeats removes a player whose state is big](W313-a-glitch-in-a-big-state.md) | fixed in part | A repair hashes its own state once more |
+| [W314. Two restarts undid frames that the dead had settled](W314-two-restarts-undo-frames.md) | fixed, but beside leavers | A result is given up for safety |
 | [W315. A liar hid a standstill, and the seat that gave up was last](W315-a-paced-backlog.md) | fixed | After a long standstill, a seat that is out won't time out one that it has not heard since |
 | [W420. Liars could hide a standstill from a new process](W420-liars-hide-a-wait.md) | fixed | With so few reports, a liar or a clock that has jumped can make a new process withhold its vote on a time-out |
 | [W421. A seat that was out at the finish, and dead before it, kept its place](W421-dead-before-the-finish.md) | fixed | None if the seat votes on the last frame |
 | [W503. A racer showed a spectator false frames for a whole race](W503-false-frames-for-a-whole-race.md) | fixed | If an honest feed skips four certificates running, its spectators jump ahead to a snapshot |
 | [W504. A finished result verified with a made-up proof in it](W504-a-finish-with-a-made-up-proof.md) | fixed | None |
+| [W620. A quitter that was resumed for the last frame won](W620-a-quitter-resumed-in-the-last-frame.md) | fixed | A byte or three for each seat in a snapshot |
+| [W621. A witness that crashed took the second input with it](W621-a-crash-loses-half-a-proof.md) | fixed, if it comes back with its disk. The rest is [X6](X-no-fix.md) | A replay has a new kind of line, and the claims of a stall twice |
+| [W622. `replay` called an honest seat's inputs forged](W622-replay-accuses-an-honest-seat.md) | fixed | None |
+| [W624. Three liars of five could time out an honest seat](W624-most-of-a-shrunken-race-accuse.md) | fixed, and never released | W46 is open again where a race has shrunk far, as from eight to six or five |
+| [W667. A page that drew slowly merged taps into holds](W667-a-slow-page-merges-taps.md) | fixed | None |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
 
@@ -73,7 +78,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D4. A rival panics a seat's WebRTC, and a spectator kills a feed or stalls its racer](D4-rival-panics-webrtc.md) | fixed, for native seats | A thread for each racer who feeds, and up to a beat before a spectator's ask is read |
 | [D5. A host fork-bombs its guests, and one guest ends the lobby for all](D5-host-forks-guest.md) | fixed | None for an honest lobby |
 | [D6. A host shows each guest another "verified" winner](D6-host-swaps-names.md) | fixed | A race's name is 35 letters longer |
-| [D7. A player who hid its address reveals it by the documented rejoin](D7-rejoin-reveals-address.md) | fixed | Everyone who uses that ticket with that data folder hides from then on |
+| [D7. A player who hid its address reveals it by the documented rejoin](D7-rejoin-reveals-address.md) | fixed, but for a data folder that tells nothing at all | Everyone who uses that ticket with that data folder hides from then on |
 | [D8. A stranger fills the introducer, drowns a lobby, or aims a feed at others](D8-introducer-and-feed.md) | fixed, but for a first datagram, which has no fix | A racer reads about 26 spectators' asks a second through the introducer, where it read 50, so a crowd finds its places more slowly |
 | [D8. A stranger fills the memory of anyone who races over iroh](D8-unread-streams-over-iroh.md) | fixed | A lobby's stream carries at most 256 KiB in a round trip, far more than it needs |
 | [D9. A game with no vsync, or a `free` from a callback, hangs its player](D9-a-player-hangs.md) | fixed | A game gets at most 10,000 refreshes a second |
@@ -95,27 +100,27 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D25. A host can give its guests' race any name](D25-a-host-names-the-race.md) | fixed | None |
 | [D26. A fleet's host that is run again overwrites its record with a worse one](D26-a-fleet-overwrites-its-record.md) | fixed | A joined replay can have some inputs twice |
 | [D27. A guest gives up on its host after 6 s, and not 15](D27-a-guest-gives-up-early.md) | fixed | A guest with the ticket of a lobby that has closed is told after the stated 15 s |
-| [D28. A guest who crashed in the last race is kept from the next lobby for a minute](D28-a-crashed-guest-waits-a-minute.md) | fixed in part | Such a guest is in the next lobby after 6 s |
+| [D28. A guest who crashed in the last race is kept from the next lobby for a minute](D28-a-crashed-guest-waits-a-minute.md) | fixed | Such a guest is in the next lobby after 10 s |
 | [D29. A native host gives out the card before it has stored it](D29-a-card-goes-out-unsaved.md) | fixed | A race starts later by the time that the guests' disks take, which used to pass beside the host's |
 | [D40. A spectator hung up a link that it could not make again](D40-spectator-hangs-up-its-last-link.md) | fixed | An idle link's keep-alives, for as long as the introducer is gone |
 | [D41. A guest that rejoined without `--name` was refused, and ranked last](D41-rejoin-without-the-name.md) | fixed | One more small file for each guest, and one sync |
 | [D42. A spectator hung up its last link while the introducer was silent](D42-a-silent-introducer.md) | fixed | The keep-alives of two more links at most, each 2.5 small datagrams a second |
 | [D43. A feed that restarted with its result saved never gave it to its spectators](D43-a-restarted-feed-keeps-its-result.md) | fixed | Such a process stays 5 to 30 s longer, as any feed does after a race |
-| [D44. `kill -9` and then `join` at once was told that the race had started without it](D44-join-before-the-kill-is-through.md) | fixed, but for two lost seats and no `--name` | A second player on the machine of one who is racing is told 4 s later that the race has started |
+| [D44. `kill -9` and then `join` at once was told that the race had started without it](D44-join-before-the-kill-is-through.md) | fixed, but for two lost seats of one name | A second player on the machine of one who is racing is told 4 s later that the race has started, or 8 s if a third there has no card |
 | [D45. A rejoiner left a race that still kept its seat](D45-a-rejoiner-walks-out.md) | fixed | As D28 |
 | [D46. A rejoiner missed the next lobby if the host was still looking at the result](D46-host-on-the-result-screen.md) | fixed | As D28 |
-| [D47. A host that was paused while bots took their seats lost all its guests](D47-host-paused-while-filling.md) | fixed, but for bots that give up meanwhile | If a guest dies or quits then, the race starts 5 s later than it did |
+| [D47. A host that was paused while bots took their seats lost all its guests](D47-host-paused-while-filling.md) | fixed | If a guest dies or quits then, the race starts 5 s later than it did |
 | [D48. A seat on WebRTC was removed when its machine changed address](D48-a-new-address.md) | fixed | One short letter a second while a link is down |
 | [D49. A slow read hid a seat's own saved result](D49-a-slow-read-hides-the-result.md) | fixed in part: for a read of up to a minute | `Player::start` can take 4 s longer on such a disk |
 | [D50. A spectator that was paused for over 30 s gave up as it woke](D50-a-paused-spectator-gives-up.md) | fixed | A spectator that is seldom run, as in a hidden tab, takes longer to give up on a dead race |
 | [D51. A browser that crashed and restored its tabs lost the host's seat](D51-a-restored-tab.md) | fixed | A reload waits for the database, 4 s at most |
-| [D52. The copy of a tab took over its seat](D52-a-duplicated-tab.md) | fixed in part: for `https` and localhost | A reload takes half a second longer |
+| [D52. The copy of a tab took over its seat](D52-a-duplicated-tab.md) | fixed | A reload takes half a second longer |
 | [D53. `watch --result` on a stuck disk never showed the verdict, and only SIGKILL ended it](D53-a-spectator-on-a-stuck-disk.md) | fixed | A disk that needs longer does not get the result |
-| [D54. A player who raced through the relay was removed after a cut of 7 s](D54-a-cut-behind-the-relay.md) | fixed in part | A hop over loopback for each relayed datagram, one listening port there, and a bare connection to the relay every 1.5 s at most while nobody answers |
+| [D54. A player who raced through the relay was removed after a cut of 7 s](D54-a-cut-behind-the-relay.md) | fixed, but for a long cut far from the relay | A hop over loopback for each relayed datagram, one listening port there, and a bare connection to the relay every 1.5 s at most while nobody answers |
 | [D55. The bots of a player who hid by a guess left a note that it had chosen to](D55-bots-note-a-guess.md) | fixed | None |
 | [D56. The C example could not find a result that a later race had moved aside](D56-already-over-but-where.md) | fixed | None |
 | [D57. A native seat on WebRTC was removed when its router changed address, or its TURN server restarted](D57-stun-and-turn-are-never-renewed.md) | fixed | Up to three small requests to each server every 2 s, while a seat is missing or a spectator is being linked |
-| [D58. Seats were removed when their relay was down for 8 s behind a port forwarder](D58-a-relay-behind-a-front.md) | fixed in part: for a front that hangs up or holds the call, and not for one that answers in the relay's place | Four calls a second to such a front, for each connection that iroh wants |
+| [D58. Seats were removed when their relay was down for 8 s behind a port forwarder](D58-a-relay-behind-a-front.md) | fixed in a race. A lobby still backs off behind a front that answers in the relay's place | Four calls a second to such a front, for each connection that iroh wants |
 | [D59. A tab that hosted, and was hidden for a minute, lost all its guests](D59-a-hidden-host-tab.md) | fixed | One worker for each tab with a seat |
 | [D60. A relayed player was removed when its IPv6 stopped, though IPv4 worked throughout](D60-only-the-dead-address.md) | fixed | A sound connection that has been silent for 1.5 s is made anew if the relay's other address answers a quarter of a second sooner |
 | [D61. A spectator that waited for a race, and was paused for a minute, gave up as it woke](D61-a-paused-follower-gives-up.md) | fixed | A follower that is seldom run, as in a hidden tab, takes longer to give up |
@@ -124,15 +129,15 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D71. `fleet gather` dropped one of two records of a seat](D71-gather-drops-a-record.md) | fixed | Such a race can't be gathered whole |
 | [D72. `league bots --out` refused to run twice in one folder](D72-bots-refuse-a-second-run.md) | fixed | None |
 | [D80. A key that `roster --out` replaced was kept readable by all](D80-a-kept-key-is-readable.md) | fixed | None |
-| [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed in part | One short letter a second from an idle host, feed or follower. After 10 s with no introducer, guests by the link are out until it is back |
+| [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed | A host, a feed or a follower that hears nothing sends one short letter a second |
 | [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed | None |
-| [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed in part: for one who hides | One who hides can't race with a guest by the link |
+| [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed in part: for one who hides | The two can't race together, not even one who hides only because its disk says nothing ([D7](D7-rejoin-reveals-address.md)) |
 | [D84. A lost punch leaves a link on the relay for a minute](D84-a-lost-punch.md) | fixed |  |
-| [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed, but for a seat with no name or no card | A rejoin under another name is refused |
-| [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | fixed in part: for a server that refuses calls at once | In Firefox, one HTTP request for each endpoint, and two a second in a long outage |
+| [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed | One who comes back under another name, or mistypes it, is told that the race has started, and must try again in time |
+| [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | fixed in part: for a server that refuses calls at once, or whose front answers for it | In Firefox, one `HEAD` request for each endpoint, and two a second in a long outage |
 | [D87. A host whose tab has long been hidden loses its guests if its address changes](D87-a-hidden-host-moves.md) | fixed | One more turn of the switchboard a second |
 | [D90. While a game hung, a stranger's junk filled its memory](D90-junk-fills-a-hung-games-memory.md) | fixed | A short lock between a player's two threads |
-| [D100. The page loses results, and saves replays that don't play](D100-the-page-loses-results.md) | fixed | One check of the replay after each race, and a minute more at the introducer |
+| [D100. The page loses results, and saves replays that don't play](D100-the-page-loses-results.md) | fixed | The page runs the race once more at the finish, on its own thread |
 | [D101. An ICE address that a browser refuses has that guest ranked last](D101-an-address-that-a-browser-refuses.md) | fixed | Some addresses that were taken are refused |
 | [D201. One QUIC hello aborts a player](D201-one-hello-aborts-a-player.md) | fixed | Upload on far links: see that page |
 | [D202. A player's new address crashes its rivals](D202-a-new-address-crashes-rivals.md) | fixed | That of D201 |
@@ -145,9 +150,9 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D237. `join` beside a frozen game was refused its seat](D237-join-beside-a-frozen-game.md) | fixed | Among players who share a folder and give no names, a latecomer can take a frozen seat as it can a dead one (D85) |
 | [D238. A second launch got past the lock, in three ways](D238-a-second-launch-gets-past-the-lock.md) | fixed | One more thread |
 | [D242. A leaver's replay did not run](D242-a-leavers-replay.md) | fixed | One more synced file as a player leaves or gives up |
-| [D243. A feed that holds back leaves before it has sent the end](D243-a-held-back-feed-leaves-early.md) | open |  |
+| [D243. A feed that holds back leaves before it has sent the end](D243-a-held-back-feed-leaves-early.md) | fixed | A spectator who never acknowledges can keep a racer that holds back for that much longer, and another spectator for 150 s, where it was 30 |
 | [D244. In C#, a broken peer was not disposed of](D244-broken-peer-is-not-disposed.md) | fixed | None |
-| [D245. A duellist that repairs a glitch saves one state of two](D245-a-duel-saves-one-state.md) | open |  |
+| [D245. A duellist that repairs a glitch saves one state of two](D245-a-duel-saves-one-state.md) | fixed | None |
 | [D246. A dead host's server keeps the next host from starting](D246-a-dead-hosts-server-keeps-its-port.md) | fixed | That error comes 5 s later |
 | [D248. `report --out` destroyed a key file](D248-out-destroys-a-file.md) | fixed | None known |
 | [D249. A taken port hid a saved result, and in C a taken seat](D249-the-port-comes-first.md) | fixed | None known |
@@ -160,13 +165,13 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D264. A thumb that was held over the line pressed "Race again"](D264-a-held-thumb.md) | fixed | None |
 | [D265. A tab that was hidden over the finish had no times](D265-no-times-after-a-hidden-finish.md) | fixed | Such a tab runs the race twice more |
 | [D266. A C or C# program of another release corrupted its memory](D266-programs-of-another-release.md) | fixed | Programs built for `5b4cea25` are refused too, since nothing tells them from those of `96d1da74` |
-| [D308. A seat that forges source addresses aims its rivals' uplinks at anyone](D308-a-forged-source-aims-the-uplinks.md) | open |  |
+| [D308. A seat that forged source addresses aimed its rivals' uplinks at anyone](D308-a-forged-source-aims-the-uplinks.md) | fixed | A seat on a new address is answered one round trip later |
 | [D317. A result that the disk refused was never handed in](D317-an-unsaved-result-is-not-handed-in.md) | fixed | Such a paper stays in memory until the process ends |
 | [D318. The page's kept races were out of reach once `host` had ended](D318-kept-races-out-of-reach.md) | fixed | None |
-| [D320. A slow disk lost a record or a spectator's result, and a pause misfiled results](D320-a-slow-disk-loses-a-paper.md) | fixed, but by reading a stopped mover can still misfile one file on Windows | A long line on standard error |
+| [D320. A slow disk lost a record or a spectator's result, and a pause misfiled results](D320-a-slow-disk-loses-a-paper.md) | fixed, but a mover that is stopped or killed can still misfile a replay or a receipt, as in 6 of a tester's 400 takeovers | A long line on standard error |
 | [D321. Strangers can fill the introducer, or starve a feed](D321-strangers-fill-the-introducer-or-a-feed.md) | open |  |
 | [D324. Lengths show each press, a stolen key opens old captures, and a name can look like another's](D324-what-encryption-and-names-leave-open.md) | open |  |
-| [D333. The next race starts with a newcomer in a regular's place](D333-a-newcomer-takes-a-regulars-place.md) | open |  |
+| [D333. The next race starts with a newcomer in a regular's place](D333-a-newcomer-takes-a-regulars-place.md) | fixed | If a regular has gone for good, the host must start the race, even if a newcomer has come |
 | [D338. An early result of version 4 with a quitter did not replay](D338-early-results-of-version-4.md) | fixed, but files from before version 3 are not read | A result of a later build of version 4 is confirmed too if a quorum signed it by the earlier rule |
 | [D400. A late confirmation of a handshake aborts a player](D400-a-late-confirmation-aborts-a-player.md) | fixed | At 30% loss about 3% of new connections are dialled again |
 | [D402. A stranger who skips packet numbers on several paths aborts a player](D402-gaps-on-many-paths-abort-a-player.md) | fixed | Each such panic prints a backtrace |
@@ -176,11 +181,19 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D481. Going back to an old tab destroyed a kept result](D481-an-old-tab-destroys-a-result.md) | fixed | None |
 | [D482. From the second lobby on, a guest's page gave up after 15 s](D482-a-guest-gives-up-early.md) | fixed | Such a tab keeps a native host's server up for that long |
 | [D483. `join LINK --feed` fed nobody if a tab hosted](D483-no-feed-in-a-tabs-race.md) | fixed | None |
-| [D501. One stranger makes a spectator give up beside an honest feed](D501-a-stranger-leads-a-spectator-round.md) | open |  |
-| [D502. A feed at 92% of the pace is never left](D502-a-slow-feed-is-never-left.md) | open |  |
-| [D505. A long result never reaches a spectator's spectators](D505-a-long-result-never-reaches-spectators.md) | open |  |
+| [D501. One stranger makes a spectator give up beside an honest feed](D501-a-stranger-leads-a-spectator-round.md) | fixed | A descent that takes over 10 s, as past seven dead spectators, is begun again |
+| [D502. A feed at 92% of the pace is never left](D502-a-slow-feed-is-never-left.md) | fixed | An honest feed is left too, each time that its race has lost 5 s for good |
+| [D505. A long result never reaches a spectator's spectators](D505-a-long-result-never-reaches-spectators.md) | fixed | It changes the feed, in version 6 |
 | [D506. In the window, the button stuck when the focus went](D506-the-button-sticks.md) | fixed | None |
 | [D507. A host who held Enter began the next race without its guests](D507-a-held-enter.md) | fixed | None |
+| [D508. Some of the page's messages mislead](D508-messages-that-mislead.md) | fixed | None |
+| [D623. One replay with zeros in it stopped `replay`](D623-zeros-in-a-replay.md) | fixed, but for zeros in the first block, which still give status 2 | None |
+| [D660. In C#, a second `Dispose` or `Abandon` crashed the process](D660-a-second-dispose-crashes.md) | fixed | None |
+| [D663. On a stuck disk the page never loaded, and never said that a result is not kept](D663-the-page-on-a-stuck-disk.md) | fixed | None |
+| [D664. The page saved no late proof](D664-the-page-drops-a-late-proof.md) | fixed | None |
+| [D700. A stranger had a spectator call an honest feed a liar](D700-an-honest-feed-is-called-a-liar.md) | fixed | Such a spectator loads a snapshot that it could have done without |
+| [D704. `peer --trace` added to a key or a result](D704-a-trace-spoils-a-key.md) | fixed | None |
+| [D705. On a stuck disk, handing in failed though the league had confirmed the paper](D705-a-stuck-disk-hides-a-receipt.md) | fixed | None |
 
 ## The league
 
@@ -212,7 +225,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L25. The last key of a race could still undo it, by its teams or a void](L25-the-last-key-writes-the-teams.md) | fixed | A game's teams can't change in a race |
 | [L26. A rival on the path could change the inputs in a record, and turn its defeat into a win](L26-a-records-inputs-are-not-signed.md) | fixed | A hash in each record |
 | [L27. After an upgrade, the same record rated its race anew](L27-an-old-record-again.md) | fixed | None |
-| [L28. Across a restore, a request was good twice, and one life was called twice](L28-twice-across-a-restore.md) | fixed for requests, and open for a life that asks again | A request that is on its way as a copy starts is made twice |
+| [L28. Across a restore, a request was good twice, and one life was called twice](L28-twice-across-a-restore.md) | fixed for requests, and open for a life that asks again | A request that is on its way as a copy starts is made twice, and so is the first of a client whose clock is behind |
 | [L29. A second restore during the recovery from a first could go unnoticed](L29-a-second-restore.md) | fixed | A folio in each receipt |
 | [L30. The last few keys could leave the winner out of a void or a record](L30-the-last-few-leave-the-winner-out.md) | fixed | A page may show places such as 1, 2, 2, 2 |
 | [L31. The last key could have a no-show rated last](L31-a-no-show-is-written-in.md) | fixed | One more reading of each result's log |
@@ -262,6 +275,9 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L463. Behind nginx, one client's refused bodies took every copy from everyone](L463-refusals-take-copies-out.md) | fixed | Such a sender keeps its connection for that long |
 | [L464. On PostgreSQL's Unix socket, one paused copy stopped all matching](L464-a-paused-copy-on-a-unix-socket.md) | fixed | Every copy reads the queue ten times a second |
 | [L465. With PgBouncer's default pool, two copies shut out the backup](L465-pgbouncers-pool.md) | open |  |
+| [L701. A database that refused results left the race to its quitter's record](L701-a-refused-paper-is-no-outage.md) | fixed, but for `/health` | After one such failure, no race that was under way is rated by standings while a quorum is silent |
+| [L702. The backup replaced the last dump with an empty one](L702-an-empty-dump.md) | fixed | Old dumps pile up until they are moved |
+| [L703. A restore lost a confirmed copy's signatures unnoticed](L703-signatures-lost-in-a-restore.md) | fixed | Receipts of one result can differ in their folio |
 
 ## No result, or a player is kept out
 
@@ -276,7 +292,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R7. The bench keeps an honest seat out for too long](R7-kept-on-the-bench.md) | fixed in part | A cheater with a lag switch looks like a line with outages, so it now gets a new chance every 4 s, where that was 16 s and then 64 |
 | [R8. A steady seat lost an input, or was put out](R8-steady-seat-put-out.md) | fixed in part | A few more bytes for a second after each return |
 | [R9. Three of four can't start](R9-three-of-four-can-not-start.md) | fixed | None |
-| [R10. A full uplink now stalls the race](R10-full-uplinks-stall.md) | open |  |
+| [R10. A full uplink now stalls the race](R10-full-uplinks-stall.md) | open | None |
 | [R20. Eight seats were alive, and the race stood for good](R20-halt-that-nobody-can-reach.md) | fixed | A peer whose game hitches stops being a witness half a second sooner |
 | [R22. A new process that never heard a quorum can't help to strike](R22-new-process-may-not-halt.md) | open |  |
 | [R23. Two hung games and a restart left five with no result](R23-hung-games-and-a-restart.md) | fixed | A hung game's process can stay for longer: until the log has removed it |
@@ -287,7 +303,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R28. A seat that heard nothing for 48 s took the race to have stood still](R28-a-deaf-seat-saw-a-standstill.md) | fixed | None was seen |
 | [R29. Behind a line with a short queue, a seat never got a ruling](R29-a-ruling-behind-a-short-queue.md) | fixed | A peer that never answers can hold up a beat's inputs by one entry, in every fourth sending |
 | [R30. One player missed the start, another restarted, and there was no result](R30-a-latecomer-and-a-restart.md) | fixed | None |
-| [R31. Steady seats were struck for a stall that was long over](R31-a-straggler-completes-old-complaints.md) | fixed in part | None that was measured |
+| [R31. Steady seats were struck for a stall that was long over](R31-a-straggler-completes-old-complaints.md) | fixed | None that was measured |
 | [R32. A restarted player was told nothing for 19 s](R32-told-nothing-after-a-restart.md) | fixed | A player who waits long in a lobby, and is then left out of the start, may be told that the race is held up until its first certificate |
 | [R33. With an analog stick, an outage of 1 s kept a player out for good](R33-a-stick-and-an-outage.md) | fixed | While it is out, such a seat's runs have up to 32 values and not 8 |
 | [R34. If the others closed the game at the finish, a seat that came back got no result](R34-all-close-at-the-finish.md) | fixed | If a member is missing at the finish, closing the game takes up to 11 s |
@@ -295,38 +311,47 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R39. A winner who closed the game at the line threw the result away](R39-the-winner-closes-the-game.md) | fixed | If all leave after somebody has crossed, the last stays for the game's run-out |
 | [R46. Leavers took the record of their removal away with them](R46-leavers-go-with-their-record.md) | fixed | If everyone who stays dies just then, leaving takes 11 s more |
 | [R47. Seats that restarted together split the vote on who comes in first](R47-restarts-together-split-the-vote.md) | fixed | A liar can split one more first round |
-| [R48. A race can be held up with no seat named](R48-held-up-by-nobody.md) | open |  |
+| [R48. A race can be held up with no seat named](R48-held-up-by-nobody.md) | fixed | A game that shows its own words for `Undecided` needs some for `Stuck` |
 | [R60. A seat that restarted in a long standstill recorded no standings](R60-a-restart-in-a-standstill-records-nothing.md) | fixed, but for standings in which a member is out | None |
 | [R80. A sleeper that quits as it wakes denies the result](R80-a-leaver-that-may-have-given-up.md) | fixed | The rest hear of that leave a fetch later |
-| [R81. After a long fetch, a player never races again](R81-a-long-fetch-never-ends.md) | fixed for a fetch of under a minute, and open for a longer one | A peer whose game is that far behind keeps up to a minute of rolls, where it kept 17 s |
-| [R82. Leaving can block a game for over a minute](R82-a-minute-before-a-still-screen.md) | open |  |
-| [R90. Restarts a second apart can use up the quorum](R90-restarts-in-turn.md) | open |  |
-| [R227. One polite leave in a cut of 50 s costs everyone the result](R227-a-leave-in-a-long-cut.md) | open |  |
-| [R228. A leaver is let go on the strength of a seat that can't vote](R228-a-leave-beside-a-deaf-seat.md) | open |  |
-| [R229. A finished duel has no result if the winner leaves in the loser's hitch](R229-a-leave-in-the-losers-hitch.md) | open |  |
+| [R81. After a long fetch, a player never races again](R81-a-long-fetch-never-ends.md) | fixed | A peer keeps the inputs and rolls of as long as its fetch took, and a minute more at most |
+| [R82. Leaving can block a game for over a minute](R82-a-minute-before-a-still-screen.md) | open | None |
+| [R90. Restarts a second apart can use up the quorum](R90-restarts-in-turn.md) | open | None |
+| [R227. One polite leave in a cut of 50 s costs everyone the result](R227-a-leave-in-a-long-cut.md) | fixed | After such a wait a leaver stays until its removal is recorded |
+| [R228. A leaver is let go on the strength of a seat that can't vote](R228-a-leave-beside-a-deaf-seat.md) | fixed | A new value of a mark, in version 6 |
+| [R229. A finished duel has no result if the winner leaves in the loser's hitch](R229-a-leave-in-the-losers-hitch.md) | fixed | A leaver whose game has hung for good stays for as long as another leaver does, which is a minute if both have hung |
 | [R230. The host's new address ends the race for everyone](R230-the-hosts-new-address-ends-the-race.md) | fixed | A list of the machine's addresses twice a second |
 | [R232. With a stick, an outage of 0.8 s still kept a player out for good](R232-a-stick-and-an-outage-at-40-ms.md) | fixed | Longer runs from a seat with a stick, while it is out |
-| [R233. With a stick, a player who was cut off trails the race to its end](R233-a-stick-never-catches-up.md) | open |  |
-| [R271. If every game loads for 12 s, all leave](R271-all-games-load-at-once.md) | open |  |
-| [R272. A leaver ends `no_quorum` in a race that has a result](R272-a-deaf-leaver-waits-a-minute.md) | open |  |
-| [R302. A relay's death has its players ranked last](R302-a-relays-death-removes-its-players.md) | open |  |
-| [R303. Among three, a restarted seat that loses a link costs the result](R303-a-restart-loses-a-link.md) | open |  |
-| [R305. A crash just as a new process is admitted costs the result](R305-a-crash-at-an-admission.md) | open |  |
-| [R309. Seats that are all back on new addresses never find each other](R309-all-have-moved.md) | open |  |
+| [R233. With a stick, a player who was cut off trails the race to its end](R233-a-stick-never-catches-up.md) | fixed | A link holds up to 90 claims that are not yet checked, and a datagram can set off 6 more checks than its own parts need |
+| [R271. If every game loads for 12 s, all leave](R271-all-games-load-at-once.md) | fixed | If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s |
+| [R272. A leaver ends `no_quorum` in a race that has a result](R272-a-deaf-leaver-waits-a-minute.md) | fixed, unless it stays deaf for over 11 s after the finish | A removed seat can keep the rest lingering for 11 s, as a member could |
+| [R302. A relay's death has its players ranked last](R302-a-relays-death-removes-its-players.md) | fixed wherever there is a second relay, as there is by default | [That of detours](../detours.md#what-it-costs) |
+| [R303. Among three, a restarted seat that loses a link costs the result](R303-a-restart-loses-a-link.md) | fixed, unless the link is cut both ways | None that was measured |
+| [R305. A crash just as a new process is admitted costs the result](R305-a-crash-at-an-admission.md) | open | None |
+| [R309. Seats that are all back on new addresses never find each other](R309-all-have-moved.md) | open | None |
 | [R323. Liars can stall a race, mostly uncharged](R323-liars-stall-the-race.md) | open |  |
-| [R326. A polite leave shrinks the race, and a later crash costs the result](R326-a-leave-and-a-later-crash.md) | open |  |
-| [R327. An upload at home puts a player out for as long as it lasts](R327-an-upload-at-home.md) | open |  |
-| [R329. With the server dead, a seat that reloads is removed](R329-no-server-no-new-link.md) | open |  |
-| [R330. A player who comes back on a longer route stays out](R330-a-longer-route.md) | open |  |
+| [R326. A polite leave shrinks the race, and a later crash costs the result](R326-a-leave-and-a-later-crash.md) | open, with an argument that it has no fix | None |
+| [R327. An upload at home puts a player out for as long as it lasts](R327-an-upload-at-home.md) | fixed for a round trip of up to 567 ms | The seat is still out for about 3 s |
+| [R329. With the server dead, a seat that reloads is removed](R329-no-server-no-new-link.md) | open | None |
+| [R330. A player who comes back on a longer route stays out](R330-a-longer-route.md) | fixed | None that was measured |
 | [R331. Two lines with gaps at once freeze everyone](R331-two-gaps-at-once.md) | open |  |
 | [R403. Native seats with about ten addresses each never get a WebRTC link](R403-many-addresses-and-no-link.md) | fixed | Two machines that share only a fourth network no longer meet on it, unless the introducer is there |
 | [R404. One failed lookup leaves a native seat without STUN and TURN for good](R404-one-failed-lookup-loses-stun-and-turn.md) | fixed | A lookup every 2 s for a name that has no IPv4 address |
 | [R405. After a cut of 42 s, a duel of tabs has no result](R405-a-tabs-dial-has-no-time-limit.md) | fixed | A line on which that takes over 5 s every time can't be used |
 | [R406. A tab that has left stops voting once it is hidden](R406-a-hidden-leaver-does-not-vote.md) | fixed | None |
-| [R407. With the server dead, a pause of 35 s ends a browser's link for good](R407-a-dead-server-and-a-long-pause.md) | open |  |
-| [R408. A far guest by the link who comes back after 7 s is removed](R408-a-far-rejoin-by-webrtc-is-slow.md) | open |  |
-| [R422. A long log keeps a restarted player out](R422-a-long-log-keeps-a-rejoiner-out.md) | open |  |
-| [R423. One crash, and a survivor's date that is set, cost the result](R423-a-set-date-costs-the-result.md) | open |  |
+| [R407. With the server dead, a pause of 35 s ends a browser's link for good](R407-a-dead-server-and-a-long-pause.md) | open | None |
+| [R408. A far guest by the link who comes back after 7 s is removed](R408-a-far-rejoin-by-webrtc-is-slow.md) | fixed in part: one who comes back after nearly 9 s on a lossy line can still be too late | A new kind of letter, which an older introducer drops |
+| [R422. A long log keeps a restarted player out](R422-a-long-log-keeps-a-rejoiner-out.md) | fixed | A link holds up to 32 rulings that are not yet checked |
+| [R423. One crash, and a survivor's date that is set, cost the result](R423-a-set-date-costs-the-result.md) | open | None |
+| [R600. A slow lobby, or short stops, made a later crash cost the result](R600-a-death-after-a-long-wait.md) | fixed. A jump of the clocks is [still open](R423-a-set-date-costs-the-result.md) | A report has a new field, in version 6 |
+| [R640. Seats just beyond the allowance were put out again and again](R640-just-too-far.md) | fixed | A seat that is 142 to 158 ms from most others, and that a quorum has waited for, has 5 frames more of input delay until that is forgiven |
+| [R641. Serving a repair cost a steady seat an input](R641-serving-a-repair.md) | fixed | A liar who keeps asking for pieces has drops take up to 4 frames longer |
+| [R642. A far seat that stalls every 4 s hardly races](R642-a-stall-every-four-seconds.md) | open | None |
+| [R643. Twelve with sticks take a longer delay beside a deaf seat](R643-twelve-sticks-and-a-deaf-seat.md) | open | None |
+| [R661. A frozen game that woke marked the race over for the launch that had replaced it](R661-a-woken-game-ends-the-race.md) | fixed | None |
+| [R662. Native seats leaked TURN allocations, until nobody had a relay](R662-turn-allocations-leak.md) | fixed | A first link through TURN opens two round trips to that server later |
+| [R665. With the server dead, two new addresses in a few seconds removed a guest by the link](R665-two-new-addresses.md) | fixed | Where there are several paths, the end of an outage can be noticed a second later |
+| [R666. In C, a launch beside a frozen game failed on its port](R666-a-frozen-game-keeps-the-port.md) | fixed, unless only the first port can be reached | A port that a router forwards is not the new one |
 
 ## The checks
 
@@ -335,13 +360,13 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [C1. `check` passed races with a wrong answer](C1-checker-passes-wrong-answers.md) | fixed in part | None in a race |
 | [C2. `check` never ran a result's replay](C2-results-were-not-replayed.md) | fixed | Each checked race is run once more, and its signatures are checked once more |
 | [C3. The adversary's search was blind in a race that had shrunk](C3-faults-counted-against-the-roster.md) | fixed | None |
-| [C4. About a third of the checker's flags were false alarms](C4-false-alarms.md) | fixed in part | None |
+| [C4. About a third of the checker's flags were false alarms](C4-false-alarms.md) | fixed, as far as they are known | None |
 | [C40. The checker blamed a quick restart for the lines that a kill had taken](C40-a-kill-and-a-quick-restart.md) | fixed | In those few frames, the checker can't tell which of the two processes an input came from |
 | [C41. Now and then Wine failed to start a process, and said nothing](C41-wine-fails-to-start.md) | fixed | None to players |
 | [C252. `check` never looked at a late proof](C252-check-ignores-proofs.md) | fixed | None known |
-| [C307. `check` flags a race in which one seat has two glitches](C307-a-second-glitch.md) | open |  |
-| [C311. The gate's searches draw no stick, and at most eight seats](C311-what-the-search-never-draws.md) | open |  |
-| [C334. `check` says that every promise held in races that show a known bug](C334-excuses-pass-for-held.md) | open |  |
+| [C307. `check` flagged a race in which one seat has two glitches](C307-a-second-glitch.md) | fixed | None |
+| [C311. The gate's searches drew no stick, and at most eight seats](C311-what-the-search-never-draws.md) | fixed, but that the audit stops at eight seats, and the rig hangs no game | About 20 minutes of one core in the gate, in steps that use every core |
+| [C334. `check` said that every promise held in races that show a known bug](C334-excuses-pass-for-held.md) | fixed, but that a hold still fails no run of `check` | A race with a hold is checked twice |
 | [C401. A crash could pass the tests behind routers, and luck could fail them](C401-a-crash-passes-the-tests-behind-routers.md) | fixed | Both need a C compiler |
 | [C510. The audit's self-test needed a lucky race](C510-the-audit-needed-a-lucky-race.md) | fixed | None |
 | [C511. The gate's output hid what had failed, and two lanes could take one port](C511-the-gate-hid-its-failures.md) | fixed | A run that fails takes as long as one that passes |

@@ -110,15 +110,21 @@ static class Misuse
         Expect(!back.IsEmpty);
     }
 
-    static void APeerIsBusyWhileItIsDisposedOf()
+    static Peer InADuel(Counter leaving, string folder, out Peer stayer)
     {
         ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
         Func<string, Pipe, Options> seat = (name, pipe) =>
-            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name + "-3", Transport = pipe };
-        var leaving = new Counter();
+            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name + folder, Transport = pipe };
         var leaver = new Peer(leaving, seat("zürich", new Pipe { In = back, Out = there }));
-        var stayer = new Peer(new Counter(), seat("other", new Pipe { In = there, Out = back }));
+        stayer = new Peer(new Counter(), seat("other", new Pipe { In = there, Out = back }));
         for (; leaver.Refresh(0).Frame < 9; Thread.Sleep(8)) stayer.Refresh(0);
+        return leaver;
+    }
+
+    static void APeerIsBusyWhileItIsDisposedOf()
+    {
+        var leaving = new Counter();
+        var leaver = InADuel(leaving, "-3", out var stayer);
         ManualResetEvent isInItsGame = new ManualResetEvent(false), mayGoOn = new ManualResetEvent(false);
         leaving.Count = frame =>
         {
@@ -132,6 +138,23 @@ static class Misuse
         Expect(Throws<SkidlineException>(leaver.Abandon).Code == Code.Busy);
         Expect(Throws<SkidlineException>(leaver.Dispose).Code == Code.Busy);
         mayGoOn.Set();
+        while (!thread.Join(8)) stayer.Refresh(0);
+        stayer.Abandon();
+    }
+
+    static void AGameThatDisposesOfItsLeaverDoesNotWaitForItself()
+    {
+        var leaving = new Counter();
+        var leaver = InADuel(leaving, "-4", out var stayer);
+        var hasReturned = new ManualResetEvent(false);
+        leaving.Count = frame =>
+        {
+            leaver.Dispose();
+            hasReturned.Set();
+            return (byte)frame;
+        };
+        var thread = leaver.DisposeInBackground();
+        while (!hasReturned.WaitOne(8)) Expect(!stayer.Refresh(0).Done);
         while (!thread.Join(8)) stayer.Refresh(0);
         stayer.Abandon();
     }
@@ -180,5 +203,7 @@ static class Misuse
         ABrokenPeerIsDisposedOfInTheBackground();
         WriteRoster(keys);
         APeerIsBusyWhileItIsDisposedOf();
+        WriteRoster(keys);
+        AGameThatDisposesOfItsLeaverDoesNotWaitForItself();
     }
 }

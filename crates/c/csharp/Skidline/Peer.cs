@@ -108,7 +108,10 @@ namespace Skidline
         /// <summary>Before the peer is done, this leaves politely, and blocks while the rest need it: 80 s at most.</summary>
         public void Dispose()
         {
-            leaver?.Join();
+            Thread started;
+            lock (callbacks) started = leaver;
+            if (started == Thread.CurrentThread) return;
+            started?.Join();
             if (callbacks.HasThrown) Abandon();
             else End(Native.skidline_peer_free);
         }
@@ -125,12 +128,13 @@ namespace Skidline
             else Native.Check(code);
             var peer = handle;
             handle = 0;
-            leaver = new Thread(() =>
+            var thread = new Thread(() =>
             {
                 while (Release(Native.skidline_peer_free(peer)) == Code.Busy) Thread.Sleep(1);
             }) { Name = "skidline leaver" };
-            leaver.Start();
-            return leaver;
+            // Mono crashes if a thread is joined while it starts.
+            lock (callbacks) (leaver = thread).Start();
+            return thread;
         }
 
         /// <summary>Disposes of it at once, unless it is leaving in the background. The others take that for a crash.</summary>
