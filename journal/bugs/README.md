@@ -191,6 +191,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D660. In C#, a second `Dispose` or `Abandon` crashed the process](D660-a-second-dispose-crashes.md) | fixed | None |
 | [D663. On a stuck disk the page never loaded, and never said that a result is not kept](D663-the-page-on-a-stuck-disk.md) | fixed | None |
 | [D664. The page saved no late proof](D664-the-page-drops-a-late-proof.md) | fixed | None |
+| [D680. A restarted player's record can be one checkpoint old](D680-a-record-lacks-its-last-standings.md) | open | None |
 | [D700. A stranger had a spectator call an honest feed a liar](D700-an-honest-feed-is-called-a-liar.md) | fixed | Such a spectator loads a snapshot that it could have done without |
 | [D704. `peer --trace` added to a key or a result](D704-a-trace-spoils-a-key.md) | fixed | None |
 | [D705. On a stuck disk, handing in failed though the league had confirmed the paper](D705-a-stuck-disk-hides-a-receipt.md) | fixed | None |

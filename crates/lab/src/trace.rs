@@ -10,7 +10,7 @@ use skidline_sync::{Certified, Change, Event, Frame, Hash, LoadReason, PerSeat, 
 
 use crate::scenario::Lie;
 pub use read::{BadLine, parse};
-pub use write::{Writer, open_to_append};
+pub use write::{Writer, open_if_a_trace, open_to_append};
 
 /// Each seat's button in one frame: `None` where its input does not count.
 pub type Inputs = PerSeat<Option<bool>>;

@@ -37,6 +37,8 @@ pub struct SeatLock {
     beats: SyncSender<()>,
     next_beat: Time,
     is_passed_over: Arc<AtomicBool>,
+    /// Whether it went on beside a frozen holder.
+    pub(crate) has_passed: bool,
 }
 
 /// Why a launch may not have its seat.
@@ -46,8 +48,8 @@ pub struct SeatLock {
 )]
 pub struct SeatTaken;
 
-/// What one look at the lock has come to. With `None` there will be another.
-type Answer = Option<Result<(), SeatTaken>>;
+/// What one look at the lock has come to, and whether that passed a frozen holder. With `None` there will be another.
+type Answer = Option<Result<bool, SeatTaken>>;
 
 impl SeatLock {
     /// Call it before anything is sent. It returns at once unless another process has the seat, and then waits until
@@ -99,8 +101,8 @@ impl SeatLock {
         let _there_is_then_no_answer =
             thread::Builder::new().name("skidline-lock".into()).spawn(keep);
         let mut answers = std::iter::from_fn(|| answers.recv_timeout(PATIENCE).ok());
-        answers.find_map(|it| it).unwrap_or(Ok(()))?;
-        Ok(SeatLock { beats, next_beat: now(), is_passed_over })
+        let has_passed = answers.find_map(|it| it).unwrap_or(Ok(false))?;
+        Ok(SeatLock { beats, next_beat: now(), is_passed_over, has_passed })
     }
 }
 
@@ -133,7 +135,7 @@ fn keep(
     };
     // Not yet on a frozen holder's file, or a launch that only looks would then wait for its own stamp.
     is_held.then(|| own.set_modified(SystemTime::now())).transpose()?;
-    let _it_may_have_gone_on = answer.send(Some(Ok(())));
+    let _it_may_have_gone_on = answer.send(Some(Ok(!passed.is_empty())));
     let _they_are_only_empty_files = sweep(&folder);
     let mut files = Vec::from_iter(passed.into_iter().chain([(own, is_held)]));
     let next = folder.join(format!("{name}{}", "+".repeat(files.len())));

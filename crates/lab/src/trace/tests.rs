@@ -75,7 +75,7 @@ fn nothing_is_added_to_a_file_that_is_no_trace() {
     let path = folder.path().join("mine");
     for text in ["0123abcd", "{\n  \"race\"", "\n{", r#"{"statement":""}"#] {
         std::fs::write(&path, text).unwrap();
-        assert!(open_to_append(&path).is_err());
+        assert!(open_if_a_trace(&path).is_err());
         assert_eq!(std::fs::read_to_string(&path).unwrap(), text);
     }
 }

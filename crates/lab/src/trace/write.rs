@@ -28,13 +28,6 @@ pub fn open_to_append(path: &Path) -> io::Result<File> {
     let mut file = File::options().read(true).append(true).create(true).open(path)?;
     let mut last = [b'\n'];
     if file.metadata()?.len() > 0 {
-        let mut first = Vec::new();
-        (&file).take(5).read_to_end(&mut first)?;
-        // A power cut can leave zeros.
-        let written = first.split(|&it| it == 0).next().unwrap_or_default();
-        if !br#"{"t":"#.starts_with(written) {
-            return Err(io::Error::other("it holds something other than a trace"));
-        }
         file.seek(SeekFrom::End(-1))?;
         file.read_exact(&mut last)?;
     }
@@ -42,6 +35,20 @@ pub fn open_to_append(path: &Path) -> io::Result<File> {
         file.write_all(b"\n")?;
     }
     Ok(file)
+}
+
+/// The same for a path that a user has named, perhaps by mistake. Any other file is left alone.
+pub fn open_if_a_trace(path: &Path) -> io::Result<File> {
+    let mut first = Vec::new();
+    if path.is_file() {
+        File::open(path)?.take(5).read_to_end(&mut first)?;
+    }
+    // A power cut can leave zeros.
+    let written = first.split(|&it| it == 0).next().unwrap_or_default();
+    match br#"{"t":"#.starts_with(written) {
+        true => open_to_append(path),
+        false => Err(io::Error::other("it holds something other than a trace")),
+    }
 }
 
 impl<W: Write> Writer<W> {
