@@ -24,6 +24,8 @@ const BATCH: usize = 30;
 const SPACING: usize = 3;
 /// The most sheets of one peer's that wait to be read.
 const MOST_UNREAD: usize = 8;
+/// For so many frames a claim is kept here though its stream has it too, since that may skip it.
+const COPIES_KEPT: i32 = INPUTS_KEPT / 3;
 
 type Place = (Seat, Term, Frame);
 
@@ -82,7 +84,12 @@ impl Loose {
         others.iter().for_each(|seat| self.sweep(seat, history, streams));
         if beat.turn(BATCH, 1) == 0 {
             let oldest = history.frame() - INPUTS_KEPT;
-            self.claims.retain(|place, _| place.2 >= oldest);
+            let shown =
+                self.due.iter().fold(history.frame() - COPIES_KEPT, |at, it| at.min(it.first.2));
+            let is_in_stream = |(seat, term, frame): Place| {
+                streams.get(seat, term).is_some_and(|it| it.source(frame).is_some())
+            };
+            self.claims.retain(|&it, _| it.2 >= oldest && (it.2 >= shown || !is_in_stream(it)));
             self.begin_batch(others);
             self.due.retain(|it| it.first.2 >= oldest);
         }
