@@ -84,8 +84,8 @@ impl Loose {
         others.iter().for_each(|seat| self.sweep(seat, history, streams));
         if beat.turn(BATCH, 1) == 0 {
             let oldest = history.frame() - INPUTS_KEPT;
-            let shown =
-                self.due.iter().fold(history.frame() - COPIES_KEPT, |at, it| at.min(it.first.2));
+            let unsent = self.due.iter().filter(|it| !it.to.is_empty());
+            let shown = unsent.fold(history.frame() - COPIES_KEPT, |at, it| at.min(it.first.2));
             let is_in_stream = |(seat, term, frame): Place| {
                 streams.get(seat, term).is_some_and(|it| it.source(frame).is_some())
             };
