@@ -81,7 +81,9 @@ impl Cheat for Pad {
             _ => is_back || claims::stream_of(part) != Some(me),
         });
         // Those who think that it has ended don't vouch for a padded term. Too few do to time it out.
-        let mut deceived = turn.outsiders().iter().take(turn.forger.log.quorum() - 1);
+        // With several seats out, that can take one mark less than a quorum.
+        let too_few = turn.forger.log.quorum().saturating_sub(1 + usize::from(turn.gang.len() > 1));
+        let mut deceived = turn.outsiders().iter().take(too_few);
         // That must have reached them before the first padding does.
         let has_term = turn.forger.log.lineup().latest(me).is_some_and(|it| it > 0);
         let is_padding = (has_term || turn.forger.is_suspended()) && !is_back;
