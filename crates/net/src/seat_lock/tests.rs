@@ -137,7 +137,7 @@ fn one_that_goes_on_beside_a_frozen_holder_keeps_the_next_waiting_before_its_fir
         thread::spawn(move || {
             keep(&places, "seat", true, answer, its_beats, &AtomicBool::new(false))
         });
-        answers.iter().flatten().next().unwrap().map(|()| beats)
+        answers.iter().flatten().next().unwrap().map(|_| beats)
     };
     let began = now();
     let _both = [launch().unwrap(), launch().unwrap()];
