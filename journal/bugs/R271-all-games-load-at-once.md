@@ -16,3 +16,4 @@ The R271 rows of `crates/lab/tests/bugs/table.rs`.
 
 ## Cost
 If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s.
+A tester found that after a load of 12 s that all share, a game that takes 6 s longer is removed. One that hangs in a standstill 3 s before the finish kept its place in 2 races of 4 ([X12](X-no-fix.md)).
