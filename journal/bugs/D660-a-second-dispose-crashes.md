@@ -18,3 +18,6 @@ Another tester then crashed Mono with `Dispose` just as `DisposeInBackground` st
 
 ## Cost
 None.
+
+## Left to try
+By reading, a `Dispose` on another thread just as `DisposeInBackground` begins can return without waiting.

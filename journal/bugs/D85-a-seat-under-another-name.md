@@ -1,6 +1,6 @@
 # D85. On a shared data folder, `join --name` took another player's seat, or its own too late
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but a guest who crashes in the lobby and is back under a new name counts twice. **Found by:** a tester.
 
 ## How it showed
 A host and a guest of one machine were killed, came back with their names, and swapped seats. A latecomer under a new name took the seat of a player who had just been killed.

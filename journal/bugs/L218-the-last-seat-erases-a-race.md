@@ -23,3 +23,6 @@ No rule mends that: either result must count if it is the only one, so to keep t
 
 ## Cost
 A dead heat in such a race is not rated until its result comes.
+
+## Left to try
+From a review. The argument above covers only the league's rules. The record of a removal, which a larger quorum signs, could order finishers who tie.

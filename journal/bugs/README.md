@@ -13,7 +13,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W2. A seat that never failed gave up, and was ranked last](W2-ranked-last-for-giving-up.md) | fixed | Giving up takes 60 s, and not 30 to 35 |
 | [W3. A sound seat was removed as divergent after one equivocation](W3-misled-seat-removed.md) | fixed, but for [W14](W14-fork-to-a-leaver.md) and [X6](X-no-fix.md) | A death at the line delays the result by the window: 10.2 s, where it was 1.6 |
 | [W4. Settled frames were undone](W4-settled-frames-undone.md) | fixed, but for [X5](X-no-fix.md) | Lag goes from 8 frames to 12 on `world` and 16 on `edge`; without `strict` it was 11 and 10 when that was tried |
-| [W5. One key could sign any ranking once the others had left](W5-one-key-writes-the-ending.md) | fixed | `Record` has a new field |
+| [W5. One key could sign any ranking once the others had left](W5-one-key-writes-the-ending.md) | fixed, but for the payload | `Record` has a new field |
 | [W6. A minority talked an honest seat out of the lobby](W6-talked-out-of-the-lobby.md) | fixed | A lobby of five with two seats that really have other settings takes a minute to end |
 | [W7. Honest seats signed a finish whose hash they never had](W7-finish-signed-unseen.md) | fixed | `Tally` has a new field, so votes and results change |
 | [W8. A valid void named an honest key](W8-honest-key-framed.md) | fixed | What a run signs changes |
@@ -44,7 +44,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W205. One liar's frame let a quitter keep its place](W205-a-liar-dates-a-quit.md) | fixed | Where too few honest seats report, a quit is dated by the frames that its own peer has decided |
 | [W206. Among three, one glitch and one cheater gave the wrong winner](W206-a-glitch-in-a-finishers-record.md) | fixed | Among three, a seat that leaves after someone has crossed the line stays until the next checkpoint, or the finish, and a rerun |
 | [W207. Seats 8 to 11 could sign two inputs while out, and void nothing](W207-a-fork-of-a-high-seat.md) | fixed | None for eight seats or fewer |
-| [W208. A busy button swallowed the others' presses](W208-a-wheel-swallows-presses.md) | fixed | While the queue is full, a press can share a frame with one of another button that came before it, or pass it |
+| [W208. A busy button swallowed the others' presses](W208-a-wheel-swallows-presses.md) | fixed, but for one button at over 30 presses a second | While the queue is full, a press can share a frame with one of another button that came before it, or pass it |
 | [W209. In Bevy, rollbacks made final messages of what never happened](W209-bevy-phantom-messages.md) | fixed | An observer can no longer give a restored entity an unregistered component |
 | [W210. In Bevy, a clone took over its original](W210-bevy-clone-takes-the-copy.md) | fixed | None |
 | [W211. Beside `rulings.json`, `replay` exited with 0 for damaged files](W211-replay-hides-a-bad-file.md) | fixed | None known |
@@ -133,7 +133,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed | None |
 | [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed in part: for one who hides | The two can't race together, not even one who hides only because its disk says nothing ([D7](D7-rejoin-reveals-address.md)) |
 | [D84. A lost punch leaves a link on the relay for a minute](D84-a-lost-punch.md) | fixed |  |
-| [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed | One who comes back under another name, or mistypes it, is told that the race has started, and must try again in time |
+| [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed, but a guest who crashes in the lobby and is back under a new name counts twice | One who comes back under another name, or mistypes it, is told that the race has started, and must try again in time |
 | [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | fixed in part: for a server that refuses calls at once, or whose front answers for it | In Firefox, one `HEAD` request for each endpoint, and two a second in a long outage |
 | [D87. A host whose tab has long been hidden loses its guests if its address changes](D87-a-hidden-host-moves.md) | fixed | One more turn of the switchboard a second |
 | [D90. While a game hung, a stranger's junk filled its memory](D90-junk-fills-a-hung-games-memory.md) | fixed | A short lock between a player's two threads |

@@ -1,6 +1,6 @@
 # W208. A busy button swallowed the others' presses
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for one button at over 30 presses a second. **Found by:** a tester.
 
 ## How it showed
 With a mouse wheel on one bit at 40 notches a second, 0 to 2 of 36 taps of another button were signed.

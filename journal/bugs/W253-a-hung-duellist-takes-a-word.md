@@ -20,3 +20,6 @@ The W253 row of `crates/lab/tests/bugs/table.rs` failed on 18 seeds of 20, and n
 
 ## Cost
 A duellist who leaves waits for its rival's game to come back.
+
+## Left to try
+From a review. The argument above weighs only refusing for ever. To refuse until patience is nearly spent would cover hangs of up to about 45 s.

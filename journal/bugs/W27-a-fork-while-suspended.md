@@ -32,3 +32,6 @@ and missed 2 of 10 that newer inputs followed at once. To show the claim to ever
 To put those streams into the digest can't work: each peer skips other frames of them. To pass on every claim would cost 200 kbit/s with three sticks out.
 
 At first a late claim could be of any frame. A tester had three liars of eight sign frames from before the race, and the honest seats' CPU went from 11% of a core to 24%: `a_late_claim_is_checked_only_for_frames_that_are_kept`.
+
+## Left to try
+From a review. To bound memory under a flood, a loose claim over 5 s old is kept only in its stream. By reading, a fetch can then erase it, and one that comes that late can miss its sheet. Sharing the stream's copy would mend both.

@@ -1,6 +1,6 @@
 # W5. One key could sign any ranking once the others had left
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for the payload. **Found by:** a tester.
 
 ## How it showed
 The winner left just after the line, and was removed. The loser, now a quorum of one, signed a result with itself first, and `verify` took it.
@@ -25,3 +25,6 @@ The last quorum still orders its own members, writes the teams and the payload, 
 Recording the frame at which a seat finished: the last member would give itself an earlier one. The first version let any leaver record what it had not settled, so the winner could be last. The second
 let a hung game do so, and a tester had the winner last again, with two games of three hung.
 The third let a hung game second anyone, and one liar of three then had the winner last in 6 of 12 real races.
+
+## Left to try
+From a review. A payload that one key has signed could count as unproved until a replay confirms it.
