@@ -279,6 +279,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L701. A database that refused results left the race to its quitter's record](L701-a-refused-paper-is-no-outage.md) | fixed, but for `/health` | After one such failure, no race that was under way is rated by standings while a quorum is silent |
 | [L702. The backup replaced the last dump with an empty one](L702-an-empty-dump.md) | fixed | Old dumps pile up until they are moved |
 | [L703. A restore lost a confirmed copy's signatures unnoticed](L703-signatures-lost-in-a-restore.md) | fixed | Receipts of one result can differ in their folio |
+| [L706. A player can make a batch fail, which counts as an outage](L706-a-player-makes-an-outage.md) | open | None |
 
 ## No result, or a player is kept out
 
@@ -353,6 +354,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R662. Native seats leaked TURN allocations, until nobody had a relay](R662-turn-allocations-leak.md) | fixed | A first link through TURN opens two round trips to that server later |
 | [R665. With the server dead, two new addresses in a few seconds removed a guest by the link](R665-two-new-addresses.md) | fixed | Where there are several paths, the end of an outage can be noticed a second later |
 | [R666. In C, a launch beside a frozen game failed on its port](R666-a-frozen-game-keeps-the-port.md) | fixed, unless only the first port can be reached | A port that a router forwards is not the new one |
+| [R707. Among twelve on thin lines, a rejoiner gives up and is removed](R707-a-long-fetch-among-twelve.md) | open | None |
 
 ## The checks
 

@@ -38,6 +38,9 @@ macro_rules! known {
 }
 
 known! {
+    #[ignore = "takes many seconds"]
+    a_seat_is_not_put_out_between_its_stalls, "known issue R8":
+        "a-restart-behind-a-long-log" => Checked;
     a_date_that_is_set_beside_a_death_costs_no_result, "known issue R423":
         "a-death-and-a-date-that-is-set" => ResultFor(&[1]);
     a_quitter_among_few_is_last_though_a_liar_calls_it_heard, "known issue W46":

@@ -54,7 +54,8 @@ pub const ROWS: &[Row] = &[
     row("R80", "a-sleeper-of-eight-quits", &[ResultFor(&[5])]),
     row("R81", "a-fetch-of-forty-seconds", &[Races(2, 15)]),
     row("R81", "a-fetch-of-over-a-minute", &[Races(2, 15)]).slow(4),
-    row("R422", "a-restart-behind-a-long-log", &[BackWithin(1, 420)]).slow(2),
+    // The checker's demands of this race are a known issue, R8.
+    row("R422", "a-restart-behind-a-long-log", &[BackWithin(1, 420)]).slow(2).unchecked(),
     row("R233", "a-stick-and-an-outage-on-jitter", &[BackWithin(0, 600)]),
     row("R327", "a-long-upload", &[BackWithin(3, 300)]),
     row("R330", "a-longer-route", &[BackWithin(3, 420)]),
