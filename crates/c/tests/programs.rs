@@ -9,12 +9,20 @@ use std::io::{BufRead, BufReader, Lines};
 use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
-use std::time::Duration;
+use std::sync::mpsc::{Sender, channel};
+use std::time::{Duration, Instant};
 
 use skidline_net::{DataFolder, Player, RosterFile, Threads, Udp, create_key, fresh_life};
 use skidline_sync::{
     Config, Details, Frame, Game, Life, Outcome, Roster, Seat, Seats, SecretKey, Setup, Statement,
 };
+
+/// How hard a rower in Rust pulls.
+const PULL: u32 = 400;
+/// A thread that is held up for no longer makes no input late.
+const INPUT_DELAY: Duration = Duration::from_millis(100);
+/// A seat that is less late in all is not suspended: that takes 30 late inputs, or a silence of 375 ms.
+const CALM: Duration = Duration::from_millis(250);
 
 /// The game of `examples/race.c`, written again in Rust.
 struct Rowing;
@@ -109,18 +117,35 @@ fn address(port: u16) -> SocketAddr {
     ([127, a + 1, b, c], port).into()
 }
 
-fn row_in_rust(key: SecretKey, life: Life, roster: &RosterFile, data: &Path) -> Statement {
+/// Sends the time since it was last called.
+fn stopwatch(laps: Sender<Duration>) -> impl FnMut() {
+    let mut last = Instant::now();
+    move || laps.send(std::mem::replace(&mut last, Instant::now()).elapsed()).unwrap()
+}
+
+/// Also gives for how long in all the machine held its threads up beyond the input delay.
+fn row_in_rust(
+    key: SecretKey,
+    life: Life,
+    roster: &RosterFile,
+    data: &Path,
+) -> (Statement, Duration) {
     let address = roster.address(roster.roster.seat_of(&key.public()).unwrap()).unwrap();
     let udp = Udp::new(UdpSocket::bind(address).unwrap(), roster.routes(&BTreeMap::new())).unwrap();
     let config = Config { lobby_wait: Duration::from_secs(20), ..Config::default() };
     let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, life) };
     let data = DataFolder::open(data).unwrap();
+    let (lap, laps) = channel();
+    let (mut refreshed, mut ticked) = (stopwatch(lap.clone()), stopwatch(lap));
     let mut player = Player::start(Rowing, setup, udp, data.clone(), Threads::Two).unwrap();
+    player.observe(move |node| node.ending().is_none().then(&mut ticked).unwrap_or(()));
     while !player.is_done() {
-        player.refresh(400).unwrap();
+        player.refresh(PULL.into()).unwrap();
+        player.ending().is_none().then(&mut refreshed);
         std::thread::sleep(Duration::from_secs(1) / 60);
     }
-    data.saved_result(&roster.roster).unwrap()
+    let held_up = laps.try_iter().map(|lap| lap.saturating_sub(INPUT_DELAY)).sum();
+    (data.saved_result(&roster.roster).unwrap(), held_up)
 }
 
 /// A process that has announced its life.
@@ -167,7 +192,7 @@ fn regatta(
     roster.write(&folder.join("draft")).unwrap();
     std::fs::rename(folder.join("draft"), folder.join("roster.json")).unwrap();
 
-    let (proved, printed) = std::thread::scope(|scope| {
+    let (in_rust, printed) = std::thread::scope(|scope| {
         let in_rust = [0, 1].map(|seat| {
             let (key, data) = (keys[seat].clone(), folder.join(seat.to_string()));
             scope.spawn(move || row_in_rust(key, lives[seat], roster, &data))
@@ -178,14 +203,20 @@ fn regatta(
         (in_rust.map(|peer| peer.join().unwrap()), printed)
     });
 
+    let proved = in_rust.each_ref().map(|it| &it.0);
     assert_eq!(proved[0], proved[1]);
     assert_eq!(proved[0].removed, []);
     let Outcome::Finished { frame, hash, ranking } = &proved[0].outcome else { panic!() };
     assert_eq!(ranking[0].index(), 3, "the strongest rower is not in Rust");
     let ranking = String::from_iter(ranking.iter().map(|seat| format!(" {seat}")));
-    let Statement { places, teams, payload, .. } = &proved[0];
-    assert_eq!((places[0], &teams[..]), (places[1], &[0, 1, 0, 1][..]), "the two in Rust drew");
+    let Statement { places, teams, payload, .. } = proved[0];
     let rowed = Rowing.load(payload).unwrap();
+    for (rowed, (_, held_up)) in rowed.into_iter().zip(&in_rust) {
+        println!("a seat in Rust rowed {rowed}, and was held up for {held_up:?}");
+        assert!(rowed == PULL * (frame.0 as u32 + 1) || *held_up > CALM, "a calm seat lost frames");
+    }
+    let drew = rowed[0].abs_diff(rowed[1]) < 10_000;
+    assert_eq!((places[0] == places[1], &teams[..]), (drew, &[0, 1, 0, 1][..]));
     let details =
         |at: usize| format!("; place {} team {} rowed {}", places[at], teams[at], rowed[at]);
     let details = String::from_iter((0..4).map(details));
