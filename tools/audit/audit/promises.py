@@ -2,9 +2,9 @@
 
 from itertools import combinations, pairwise, product
 from math import inf
-from statistics import median
 
 from . import abandonment, codec
+from .holds import spare, was_held_up
 from .log import QUORUM, Invalid
 from .record import EQUIVOCATIONS, GHOSTWRITERS, SECOND, counted, dropped_by, only, told
 from .signing import digest
@@ -304,25 +304,12 @@ def is_on_a_good_line(race, seat):
     """Whether its inputs usually reach everyone within the input delay and the rollback, with little lost."""
     network = race.scenario["network"]
     own = {key for table in race.scenario.get("seat", []) if table["seat"] == seat for key in table}
-    here, delays = network["region"][seat], network["delay_ms"]
-    farthest = max(max(delays[here][there], delays[there][here]) for there in network["region"][: len(race.seats)])
     return (
         own <= {"seat", "clock_ppm"}
-        and farthest + network["jitter_ms"] / 2 <= 8 * 1000 / 60
+        and spare(race, seat) >= 0
         and network["loss"] <= 0.05
         and network.get("uplink_kbit", 1000) >= 1000
     )
-
-
-def was_held_up(race, seat, frame):
-    """Whether the machine kept the seat from running, so that it signed late just there."""
-    woken = max((end.get("wake_late_us", {}).get("max", 0) for end in only(race.traces[seat], "end")), default=0)
-    signed = [
-        {e["frame"]: e["t"] for e in only(race.traces[other], "input") if -2 <= e["frame"] - frame <= 8}
-        for other in (seat, *race.steady)
-    ]
-    late = (t - median(times[at] for times in signed[1:] if at in times) for at, t in signed[0].items())
-    return woken > SECOND / 60 and max(late, default=inf) > SECOND / 60
 
 
 @check

@@ -3,6 +3,7 @@
 import copy
 import json
 import subprocess
+from collections.abc import Callable
 
 from . import draw, figures, promises, voting, wire
 from .log import Invalid, verify
@@ -121,6 +122,18 @@ def drop_unjudged(race):
             trace.insert(trace.index(settle), {"t": settle["t"], "ev": "drop", "seat": 1, "frame": 30, "frames": 1})
 
 
+def drop_when_held(held_s: float, woken_s: float, after_s: float = 0) -> Callable[[Record], None]:
+    """The bystander says that it was held, from when it signed that input. Another seat was once woken late."""
+
+    def spoil(race: Record) -> None:
+        drop_unjudged(race)
+        signed = next(event["t"] for event in only(race.traces[1], "input") if event["frame"] == 30)
+        race.traces[1].append({"t": signed + (after_s + held_s) * SECOND, "ev": "held", "us": held_s * SECOND})
+        line(race, 0, "end")["wake_late_us"] = {"max": woken_s * SECOND}
+
+    return spoil
+
+
 def report_late(race):
     race.traces[0].append(line(race, 0, "drop"))
 
@@ -223,6 +236,10 @@ FOLDERS = [
     (promises.replays_prove_the_inputs, EVENTFUL, lambda race: first_claim(race)["run"]["body"].update(term=9)),
     (promises.replays_prove_the_inputs, EVENTFUL, drop_unjudged),
     (promises.bystanders_lose_no_input, EVENTFUL, drop_unjudged),
+    (promises.bystanders_lose_no_input, EVENTFUL, drop_when_held(0.15, woken_s=0.01)),
+    (promises.bystanders_lose_no_input, EVENTFUL, drop_when_held(0.04, woken_s=0.04)),
+    (promises.bystanders_lose_no_input, EVENTFUL, drop_when_held(0.15, woken_s=0.04, after_s=0.3)),
+    (promises.bystanders_lose_no_input, EVENTFUL, drop_when_held(2, woken_s=0.04)),
     (promises.drops_are_reported, EVENTFUL, drop(0, "drop")),
     (promises.drops_are_reported, EVENTFUL, report_late),
     (promises.the_heard_are_kept, EVENTFUL, lambda race: race.faults[2].update(kind="delay")),
@@ -311,6 +328,8 @@ def unnoticed(binary, folder):
         spoil(race := read(good))
         if not any(check(race)):
             yield f"{check.__name__} passed spoiled record {number}"
+    drop_when_held(0.15, woken_s=0.04)(race := read(EVENTFUL))
+    yield from (f"a busy machine held it at work, but {text}" for text in promises.bystanders_lose_no_input(race))
     for number, (good, spoil) in enumerate(RESULTS):
         race = read(good)
         spoil(race.results[0])
