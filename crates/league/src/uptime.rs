@@ -60,6 +60,8 @@ impl Door {
 pub async fn note(database: &Database, door: &Door, hearing_ms: i64) -> Result<Uptime> {
     let before = database.servers.up_at();
     let last = the_row(database.connect().await?.select(LAST_NOTE, []).await?)?;
+    // A note from the future is taken back on purpose, by whichever copy sees it first.
+    let before = if before > unix_ms() + LONG_GAP_MS { 0 } else { before };
     database.servers.handle_note(before, last.up_at);
     let noted = note_after(last, database, door, hearing_ms).await?;
     database.servers.handle_note(0, noted.up_at);

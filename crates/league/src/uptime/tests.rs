@@ -49,3 +49,19 @@ async fn a_hearing_whose_end_passes_in_a_gap_keeps_the_time_that_it_had_left() {
     assert!(back_at >= now);
     assert_eq!(run("SELECT due FROM races".into()).await[0]["due"], back_at + 600_000);
 }
+
+#[tokio::test]
+async fn a_note_from_the_future_that_another_copy_mends_is_no_rewind() {
+    let ((database, _folder), door) = (database().await, Door::new());
+    let set = async |up_at: i64| {
+        let sql = format!("UPDATE league SET up_at = {up_at}");
+        database.connect().await.unwrap().run(&sql, []).await.unwrap();
+    };
+    database.servers.handle_note(0, unix_ms() + 7_200_000);
+    set(unix_ms()).await;
+    let mended = note(&database, &door, 0).await.unwrap();
+    assert_eq!(database.servers.last_changed(), None);
+    set(mended.up_at - 1).await;
+    note(&database, &door, 0).await.unwrap();
+    assert!(database.servers.last_changed().is_some());
+}
