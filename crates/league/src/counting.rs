@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, Weak};
 use anyhow::Result;
 use skidline_league_client::{RaceState, Reached, Receipt, unix_ms};
 use skidline_sync::{Abandonment, Bytes, LateProof, PublicKey, RaceResult, Roster, Seats};
-use tokio::sync::{Mutex as Turns, Semaphore};
+use tokio::sync::{Mutex as Turns, OwnedSemaphorePermit, Semaphore};
 
 use crate::Settings;
 use crate::batch::{Batcher, Lane};
@@ -21,7 +21,8 @@ use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 use crate::tables::{Paper, Race};
 use crate::uptime::Uptime;
-use ledger::{Filed, Filing, Motion};
+use ledger::long::{self, Draft};
+use ledger::{Case, Filed, Filing, Motion};
 pub use verdict::Gist;
 
 /// How often a filing finds its rows taken and tries again, before it has its whole batch wait for them.
@@ -33,6 +34,10 @@ type Desk = Turns<Option<Race>>;
 pub struct Counter {
     lookups: Batcher<String, Option<Race>>,
     filings: Batcher<Filing, Filed>,
+    long_races: Batcher<String, Option<Case>>,
+    /// One draft at a time, until it is filed, since each may hold a core and many megabytes.
+    drafter: Arc<Semaphore>,
+    hearing_ms: i64,
     books: Batcher<Vec<Bytes<8>>, Reached>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
     verifiers: Arc<Semaphore>,
@@ -43,6 +48,7 @@ impl Counter {
     pub fn new(settings: &Settings, database: &Database, metrics: &Metrics) -> Counter {
         let lookups = Lane { name: "lookups", pace_ms: 5, most: 1000 };
         let filings = Lane { name: "filings", pace_ms: 10, most: 400 };
+        let long_races = Lane { name: "long races", pace_ms: 0, most: 1 };
         let (hearing_ms, its) = (settings.hearing_ms(), metrics.clone());
         let (books, book) =
             (Lane { name: "books", pace_ms: 50, most: 5000 }, book::Book::default());
@@ -54,6 +60,9 @@ impl Counter {
         Counter {
             lookups: Batcher::new(lookups, database, metrics, look_up),
             filings: Batcher::new(filings, database, metrics, file),
+            long_races: Batcher::new(long_races, database, metrics, long::read),
+            drafter: Arc::new(Semaphore::new(1)),
+            hearing_ms,
             books: Batcher::new(books, database, metrics, look_at_books),
             desks: Mutex::default(),
             verifiers: Arc::new(Semaphore::new(
@@ -155,15 +164,32 @@ impl Counter {
 
     async fn file(&self, race: &str, motion: Motion) -> Result<Race, Refusal> {
         for tried in 0..=TRIES {
-            let filing =
-                Filing { race: race.into(), motion: motion.clone(), waits: tried == TRIES };
-            match self.filings.ask(filing).await? {
+            let waits = tried == TRIES;
+            let filing = |draft| Filing { race: race.into(), motion: motion.clone(), waits, draft };
+            let mut filed = self.filings.ask(filing(None)).await?;
+            if matches!(filed, Filed::Long) {
+                let (_turn, draft) = self.draft(race, motion.clone()).await?;
+                filed = self.filings.ask(filing(Some(draft.into()))).await?;
+            }
+            match filed {
                 Filed::Done(race) => return Ok(race),
                 Filed::Refused(refusal) => return Err(refusal),
-                Filed::Busy => {}
+                Filed::Busy | Filed::Long => {}
             }
         }
         Err(Refusal::Unavailable)
+    }
+
+    async fn draft(
+        &self,
+        race: &str,
+        motion: Motion,
+    ) -> Result<(OwnedSemaphorePermit, Draft), Refusal> {
+        let turn = self.drafter.clone().acquire_owned().await.or(Err(Refusal::Unavailable))?;
+        let case = self.long_races.ask(race.into()).await?.ok_or(Refusal::Unavailable)?;
+        let hearing_ms = self.hearing_ms;
+        let work = move || (turn, Draft::of(case, &motion, hearing_ms));
+        tokio::task::spawn_blocking(work).await.or(Err(Refusal::Unavailable))
     }
 
     /// Off the threads that serve, and no more at once than there are cores.

@@ -4,22 +4,26 @@
 //! A race that gets a new paper is rated anew from all that it has, and by its players as they then were, so nothing depends on their order.
 //! A race that can't be rated fails alone: the rest of its batch goes on.
 
+pub mod long;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::DerefMut;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use skidline_league_client::{Folio, RaceState, paper_id, unix_ms};
+use skidline_league_client::{RaceState, paper_id, unix_ms};
 use skidline_sync::{PublicKey, RaceResult, Seats};
+use sqlx::AnyConnection;
 
 use super::book::Book;
 use super::copies;
 use super::verdict::{Gist, blame, cheaters, judge};
-use crate::database::{Database, Transaction, json, list};
+use crate::database::{Connection, Database, Transaction, json, list};
 use crate::metrics::Metrics;
-use crate::rating::{Change, Form, Note, rate};
+use crate::rating::{Change, Fate, Form, Note, rate};
 use crate::refusal::Refusal;
 use crate::tables::{Handout, Name, Paper, Placing, Player, Race, Stamp, face};
 use crate::uptime::Uptime;
@@ -40,6 +44,8 @@ pub struct Filing {
     pub motion: Motion,
     /// For rows that another copy holds.
     pub waits: bool,
+    /// What its motion comes to, if it was [`Filed::Long`].
+    pub draft: Option<Box<long::Draft>>,
 }
 
 #[derive(Clone)]
@@ -52,14 +58,18 @@ pub enum Motion {
 pub enum Filed {
     /// The race as it then is.
     Done(Race),
-    /// Another copy held the race, or one of its players.
+    /// Another copy held the race or one of its players, or the batch had no room.
     Busy,
+    /// The race's papers take too long to judge in a transaction, so it needs a draft.
+    Long,
     Refused(Refusal),
 }
 
-/// A locked race, and what is to be done with it.
-struct Case {
+/// A race, and what is to be done with it.
+pub struct Case {
     race: Race,
+    /// The length of the papers that the database has of it.
+    kept_bytes: usize,
     /// In seat order.
     keys: Vec<PublicKey>,
     papers: Vec<Paper>,
@@ -74,6 +84,11 @@ struct Case {
     is_to_rate: bool,
     /// Whether more has come than proofs, which leave the order as it is.
     is_to_judge: bool,
+    /// Whether it has been concluded, which gives the next two.
+    is_concluded: bool,
+    fates: Vec<Fate>,
+    /// Of the result that counts.
+    signers: Vec<Seats>,
     /// Why nothing can be done with it.
     fault: Option<anyhow::Error>,
 }
@@ -82,7 +97,7 @@ struct Case {
 /// would have all copies count one after another.
 pub async fn file(
     database: Database,
-    filings: Vec<Filing>,
+    mut filings: Vec<Filing>,
     hearing_ms: i64,
     book: Book,
     metrics: Metrics,
@@ -90,24 +105,17 @@ pub async fn file(
     let lock =
         if filings.iter().any(|it| it.waits) { "FOR UPDATE" } else { "FOR UPDATE SKIP LOCKED" };
     let mut transaction = database.begin().await?;
-    let (mut cases, now) = (open(&mut transaction, &filings, lock).await?, unix_ms());
-    let mut refusals = Vec::new();
-    for filing in &filings {
-        let case = cases.get_mut(&filing.race).filter(|it| it.fault.is_none());
-        refusals.push(match (case, &filing.motion) {
-            (Some(case), Motion::Take(paper)) => {
-                let was_counted = case.is_counted(paper);
-                let refusal = case.take(paper, now, hearing_ms).err();
-                case.is_to_stamp |= refusal.is_none() && !was_counted;
-                refusal
-            }
-            (Some(case), &Motion::Close(uptime)) => {
-                case.close(uptime, now);
-                None
-            }
-            (None, _) => None,
-        });
+    let races = Vec::from_iter(filings.iter().map(|it| &it.race[..]));
+    let mut cases = open(&mut transaction, &races, lock).await?;
+    let mut answers = long::admit(&mut filings, &mut cases);
+    read_pasts(&mut transaction, &mut cases).await?;
+    let now = unix_ms();
+    for (filing, answer) in filings.iter().zip(&mut answers).filter(|it| it.1.is_none()) {
+        if let Some(case) = cases.get_mut(&filing.race).filter(|it| !it.is_concluded) {
+            *answer = case.hear(&filing.motion, now, hearing_ms).err().map(Filed::Refused);
+        }
     }
+    cases.values_mut().for_each(|it| it.conclude(now));
     let keys = cases.values().filter(|it| it.is_to_rate).flat_map(|it| it.keys.clone()).collect();
     let mut players = lock_players(&mut transaction, keys, lock).await?;
     cases.retain(|_, it| !it.is_to_rate || it.keys.iter().all(|key| players.contains_key(key)));
@@ -116,12 +124,11 @@ pub async fn file(
 
     let old_names = BTreeMap::from_iter(players.values().map(|it| (it.key, it.name.clone())));
     let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
-    let is_to_save = |it: &Case| it.is_to_rate || it.is_to_stamp || !it.new_slots.is_empty();
-    let folio = match cases.values().any(is_to_save) {
+    let folio = match cases.values().any(Case::is_to_save) {
         true => Some(book.turn(&mut transaction).await?),
         false => transaction.vouch().await.map(|()| None)?,
     };
-    for case in cases.values_mut().filter(|it| is_to_save(it)) {
+    for case in cases.values_mut().filter(|it| it.is_to_save()) {
         if case.is_to_rate {
             match case.rate(&mut players, (&handouts, &latest), now) {
                 Ok(rated) => placings.extend(rated),
@@ -131,7 +138,8 @@ pub async fn file(
                 }
             }
         }
-        case.stamp(folio);
+        let (result, signers) = (case.race.result, std::mem::take(&mut case.signers));
+        case.race.folio = folio.map(|folio| Stamp { folio, result, signers });
         papers.extend(case.papers.drain(..).filter(|it| case.new_slots.contains(&it.slot)));
         races.push(case.race.clone());
     }
@@ -161,57 +169,60 @@ pub async fn file(
             metrics.rated.get_or_create(&[("state", state)]).inc();
         }
     }
-    let answer = |(filing, refusal): (&Filing, _)| match (cases.get(&filing.race), refusal) {
+    let answer = |(filing, answer): (&Filing, _)| match (cases.get(&filing.race), answer) {
+        (_, Some(put_off @ (Filed::Busy | Filed::Long))) => put_off,
         (None, _) => Filed::Busy,
         (Some(Case { fault: Some(_), .. }), _) => Filed::Refused(Refusal::Unavailable),
-        (Some(_), Some(refusal)) => Filed::Refused(refusal),
+        (Some(_), Some(refusal)) => refusal,
         (Some(case), None) => Filed::Done(case.race.clone()),
     };
-    Ok(filings.iter().zip(refusals).map(answer).collect())
+    Ok(filings.iter().zip(answers).map(answer).collect())
 }
 
+/// It reads no paper yet.
 async fn open(
-    transaction: &mut Transaction,
-    filings: &[Filing],
+    connection: &mut Connection<impl DerefMut<Target = AnyConnection>>,
+    races: &[&str],
     lock: &str,
 ) -> Result<BTreeMap<String, Case>> {
+    #[derive(Deserialize)]
+    struct Kept {
+        race: String,
+        bytes: usize,
+    }
     let sql = format!("SELECT * FROM races WHERE id IN LIST($1) ORDER BY id {lock}");
-    let mut cases = BTreeMap::new();
-    for race in transaction.select::<Race>(&sql, [list(filings.iter().map(|it| &it.race))]).await? {
-        let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
-        let (papers, old_papers, new_slots, placings, is_to_stamp, is_to_rate, is_to_judge) =
-            Default::default();
-        let case = Case {
-            race,
-            keys,
-            papers,
-            old_papers,
-            new_slots,
-            placings,
-            is_to_stamp,
-            is_to_rate,
-            is_to_judge,
-            fault,
-        };
-        cases.insert(case.race.id.clone(), case);
-    }
-    let needs_its_past = |filing: &&Filing| {
-        cases.get(&filing.race).is_some_and(|it| it.race.state != RaceState::Open)
-    };
-    let known = Vec::from_iter(filings.iter().filter(needs_its_past).map(|it| &it.race));
-    if !known.is_empty() {
-        let sql = "SELECT * FROM papers WHERE race IN LIST($1)";
-        share_out(transaction.select(sql, [list(&known)]).await?, &mut cases, |it| &mut it.papers)?;
-        let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
-        let placings = transaction.select(sql, [list(&known)]).await?;
-        share_out(placings, &mut cases, |it| &mut it.placings)?;
-    }
-    for case in
-        cases.values_mut().filter(|it| it.placings.iter().any(|it| it.change.place.is_some()))
-    {
-        case.old_papers.clone_from(&case.papers);
+    let races: Vec<Race> = connection.select(&sql, [list(races)]).await?;
+    let mut cases = BTreeMap::from_iter(races.into_iter().map(|it| (it.id.clone(), Case::of(it))));
+    if let Some(known) = with_a_past(&cases) {
+        let sql = "SELECT race, SUM(octet_length(file)) AS bytes FROM papers WHERE race IN LIST($1) GROUP BY race";
+        for Kept { race, bytes } in connection.select(sql, [known]).await? {
+            cases.get_mut(&race).context("a stray row")?.kept_bytes = bytes;
+        }
     }
     Ok(cases)
+}
+
+async fn read_pasts(
+    connection: &mut Connection<impl DerefMut<Target = AnyConnection>>,
+    cases: &mut BTreeMap<String, Case>,
+) -> Result<()> {
+    let Some(known) = with_a_past(cases) else { return Ok(()) };
+    let sql = "SELECT * FROM papers WHERE race IN LIST($1)";
+    share_out(connection.select(sql, [known.clone()]).await?, cases, |it| &mut it.papers)?;
+    let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
+    share_out(connection.select(sql, [known]).await?, cases, |it| &mut it.placings)?;
+    let has_placed = |it: &Case| it.placings.iter().any(|it| it.change.place.is_some());
+    for case in cases.values_mut().filter(|it| !it.is_concluded && has_placed(it)) {
+        case.old_papers.clone_from(&case.papers);
+    }
+    Ok(())
+}
+
+/// A list of those whose papers are yet to be read, if there are any.
+fn with_a_past(cases: &BTreeMap<String, Case>) -> Option<Value> {
+    let known = cases.values().filter(|it| !it.is_concluded && it.race.state != RaceState::Open);
+    let known = Vec::from_iter(known.map(|it| &it.race.id));
+    (!known.is_empty()).then(|| list(known))
 }
 
 /// Gives each row to its race. One that can't be read is the fault of that race alone.
@@ -288,6 +299,82 @@ async fn lock_players(
 }
 
 impl Case {
+    fn of(race: Race) -> Case {
+        let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
+        let (kept_bytes, papers, old_papers, new_slots, placings, fates, signers) =
+            Default::default();
+        let (is_to_stamp, is_to_rate, is_to_judge, is_concluded) = Default::default();
+        Case {
+            race,
+            kept_bytes,
+            keys,
+            papers,
+            old_papers,
+            new_slots,
+            placings,
+            is_to_stamp,
+            is_to_rate,
+            is_to_judge,
+            is_concluded,
+            fates,
+            signers,
+            fault,
+        }
+    }
+
+    fn hear(&mut self, motion: &Motion, now: i64, hearing_ms: i64) -> Result<(), Refusal> {
+        match motion {
+            _ if self.fault.is_some() => {}
+            Motion::Take(paper) => {
+                let was_counted = self.is_counted(paper);
+                self.take(paper, now, hearing_ms)?;
+                self.is_to_stamp |= !was_counted;
+            }
+            &Motion::Close(uptime) => self.close(uptime, now),
+        }
+        Ok(())
+    }
+
+    fn is_to_save(&self) -> bool {
+        self.fault.is_none() && (self.is_to_rate || self.is_to_stamp || !self.new_slots.is_empty())
+    }
+
+    /// After the last motion. Nothing later reads a paper's file.
+    fn conclude(&mut self, now: i64) {
+        if std::mem::replace(&mut self.is_concluded, true) || !self.is_to_save() {
+            return;
+        }
+        if self.is_to_rate {
+            self.fault = self.judge(now).err();
+        }
+        let counted = self.results().find(|it| it.slot.parse().ok() == self.race.result);
+        let counted = counted.and_then(|it| RaceResult::from_json(&it.file).ok());
+        self.signers = counted.as_ref().map(copies::signers).unwrap_or_default();
+    }
+
+    fn judge(&mut self, now: i64) -> Result<()> {
+        // Or a paper with no news would have a race of an earlier release rated by the rules of this one.
+        // After a loss, the old papers no longer add up to what they were rated as.
+        if self.is_to_judge && !self.old_papers.is_empty() && self.race.lost != Race::LOST {
+            self.is_to_judge = self.verdict(&self.papers)? != self.verdict(&self.old_papers)?;
+        }
+        let (state, fates, result) = match self.rated_by().filter(|_| !self.is_to_judge) {
+            Some(fates) => (self.race.state, fates, self.race.result),
+            None => judge(&self.race, &self.papers, Seats::first(self.keys.len()))?,
+        };
+        self.fates = fates;
+        blame(&mut self.fates, cheaters(&self.papers));
+        if self.is_to_judge {
+            (self.race.state, self.race.result, self.race.since) = (state, result, now);
+        }
+        Ok(())
+    }
+
+    fn rated_by(&self) -> Option<Vec<Fate>> {
+        let placing = |key| self.placings.iter().find(|it| it.key == key);
+        self.keys.iter().map(|&it| placing(it).map(Placing::fate)).collect()
+    }
+
     fn is_counted(&self, paper: &Paper) -> bool {
         paper.slot.parse().is_ok_and(|it| self.race.has_filed(it))
     }
@@ -371,14 +458,6 @@ impl Case {
         Ok((state, fates, result))
     }
 
-    fn stamp(&mut self, turned: Option<Folio>) {
-        let result = self.race.result;
-        let counted = self.results().find(|it| it.slot.parse().ok() == result);
-        let counted = counted.and_then(|it| RaceResult::from_json(&it.file).ok());
-        let signers = counted.as_ref().map(copies::signers).unwrap_or_default();
-        self.race.folio = turned.map(|folio| Stamp { folio, result, signers });
-    }
-
     /// The record that is kept `at` has come again. That may lack its inputs, or be from before records had an identity.
     fn complete(&mut self, at: usize, again: Paper) {
         let kept = &mut self.papers[at];
@@ -428,36 +507,25 @@ impl Case {
 
     /// If it fails, it has changed none of `players`.
     fn rate(
-        &mut self,
+        &self,
         players: &mut BTreeMap<PublicKey, Player>,
         (handouts, latest): (&[Handout], &BTreeMap<PublicKey, String>),
         now: i64,
     ) -> Result<Vec<Placing>> {
-        // Or a paper with no news would have a race of an earlier release rated by the rules of this one.
-        // After a loss, the old papers no longer add up to what they were rated as.
-        if self.is_to_judge && !self.old_papers.is_empty() && self.race.lost != Race::LOST {
-            self.is_to_judge = self.verdict(&self.papers)? != self.verdict(&self.old_papers)?;
-        }
-        let keys = &self.keys;
+        let (keys, state, fates) = (&self.keys, self.race.state, &self.fates);
         let earlier = |key: &PublicKey| self.placings.iter().find(|it| it.key == *key);
         let form = |key| earlier(key).map(|it| it.before).or(players.get(key).map(|it| it.form));
         let forms: Option<Vec<_>> = keys.iter().map(form).collect();
         let forms =
             Vec::from_iter(forms.context("a player has gone")?.into_iter().map(Form::bounded));
-        let rated_by: Option<Vec<_>> =
-            keys.iter().map(|it| earlier(it).map(Placing::fate)).collect();
-        let (state, mut fates, result) = match rated_by.clone().filter(|_| !self.is_to_judge) {
-            Some(fates) => (self.race.state, fates, self.race.result),
-            None => judge(&self.race, &self.papers, Seats::first(keys.len()))?,
-        };
-        blame(&mut fates, cheaters(&self.papers));
         // An earlier release may have rated it, by another rule.
-        let is_as_it_was = rated_by
-            .is_some_and(|was| was.iter().zip(&fates).all(|(was, is)| was.order() == is.order()));
+        let is_as_it_was = self
+            .rated_by()
+            .is_some_and(|was| was.iter().zip(fates).all(|(was, is)| was.order() == is.order()));
         ensure!(fates.len() == keys.len() && self.race.names.len() == keys.len(), "seats differ");
 
         let (mut placings, mut rated) = (Vec::new(), Vec::new());
-        for (seat, change) in rate(&forms, &fates).into_iter().enumerate() {
+        for (seat, change) in rate(&forms, fates).into_iter().enumerate() {
             ensure!(change.is_finite(), "it would change seat {seat} by {change:?}");
             let (key, fate, note) = (keys[seat], fates[seat], fates[seat].note);
             let change = match earlier(&key).filter(|_| is_as_it_was).map(|it| it.change) {
@@ -507,9 +575,6 @@ impl Case {
             rated.push((key, player));
         }
         players.extend(rated);
-        if self.is_to_judge {
-            (self.race.state, self.race.result, self.race.since) = (state, result, now);
-        }
         Ok(placings)
     }
 }

@@ -9,6 +9,7 @@ mod field;
 mod handing_in;
 mod keeping;
 mod known_issues;
+mod long;
 mod pages;
 mod proofs;
 mod queue;
