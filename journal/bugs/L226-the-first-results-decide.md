@@ -11,11 +11,15 @@ Copies of one statement were taken to prove the same, and a fourth result to pro
 ## Fix
 A copy's new signatures, of the statement and of each ruling, join the kept file (`counting/copies.rs`). Beyond three, a result is kept if it has a new signer or changes the verdict.
 
+A copy with other votes can't be joined: a ruling may be decided in two rounds, and a quorum of liars can give one statement two logs. It is kept beside the first, as one more result.
+Copies of one statement are one result if their logs are the same, or rate the race alike. Otherwise they are a conflict, in which to have signed that statement is no fault.
+
 ## What is left
-A quorum of liars can give one statement two logs, or one ruling two rounds. Only the first is kept. Of protocols 3 and 4, only the statement's signatures are joined.
+Of protocols 3 and 4, only the statement's signatures are joined. No such race is called any more.
 
 ## Tests
-`every_copy_of_a_result_is_evidence_whichever_comes_first` and `three_false_results_do_not_shut_out_the_true_one` in `crates/league/tests/service/verdicts.rs`.
+In `crates/league/tests/service/verdicts.rs`: `every_copy_of_a_result_is_evidence_whichever_comes_first`, `three_false_results_do_not_shut_out_the_true_one`, `each_log_of_one_result_is_kept`,
+`a_copy_of_another_round_is_evidence_whichever_comes_first` and `a_result_that_was_decided_in_many_rounds_counts_once`.
 
 ## Cost
-Each copy with a new signature is verified and filed: up to eight for a race, where one was. That was not measured under load.
+Each copy with a new signature is verified and filed: up to eight for a race, where one was. That was not measured under load. An honest race may keep three copies of its result.

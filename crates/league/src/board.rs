@@ -170,7 +170,7 @@ pub async fn papers(database: &Database, id: &str) -> Result<Vec<KeptPaper>> {
         let removed = removed.into_iter().map(Seat::index).collect();
         Ok(KeptPaper { counts: result.as_ref() == Some(&slot), name: slot, kind, signers, removed })
     };
-    let sql = "SELECT race, slot, gist, result, CASE WHEN length(slot) = 64 THEN file ELSE substr(file, 1, 20) END AS file
+    let sql = "SELECT race, slot, gist, result, CASE WHEN length(slot) >= 64 THEN file ELSE substr(file, 1, 20) END AS file
                FROM races JOIN papers ON race = id WHERE id = $1 ORDER BY slot";
     let rows: Vec<Row> = database.connect_for_request().await?.select(sql, [id.into()]).await?;
     rows.into_iter().map(read).collect()

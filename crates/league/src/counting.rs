@@ -87,10 +87,11 @@ impl Counter {
     ) -> Result<Receipt, Refusal> {
         let (desk, identity) = (self.desk(id), result.id());
         let (race, _) = self.seat_in(id, by).await?;
-        let signers = copies::signers(&result);
+        let (signers, votes) = (copies::signers(&result), copies::votes(&result));
         let has_it_all = |race: &Race| {
             let kept = race.folio.iter().flat_map(|it| &it.signers).chain(repeat(&Seats::NONE));
             race.has_filed(identity)
+                && race.folio.as_ref().is_some_and(|it| it.votes == Some(votes))
                 && signers.iter().zip(kept).all(|(&its, &kept)| (its - kept).is_empty())
         };
         if has_it_all(&race) {

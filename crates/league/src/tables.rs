@@ -132,6 +132,9 @@ pub struct Stamp {
     /// Whose signatures are kept of that result's statement, and then of each ruling.
     #[serde(default)]
     pub signers: Vec<Seats>,
+    /// A hash of the votes that those are of.
+    #[serde(default)]
+    pub votes: Option<Bytes<16>>,
 }
 
 impl Race {
@@ -179,13 +182,21 @@ impl Race {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Paper {
     pub race: String,
-    /// A result's identity, or the seat that signed a record: `3` for its first, and then `3.1`. Or `proof.3` for one that seat 3 cheated.
+    /// A result's identity, or the seat that signed a record: `3` for its first, and then `3.1`. A result with other votes is numbered so too.
+    /// Or `proof.3` for one that seat 3 cheated.
     pub slot: String,
     pub file: String,
     #[serde(with = "nested")]
     pub gist: Gist,
 }
 table!(Paper, "papers", "race, slot", file gist);
+
+impl Paper {
+    /// Its identity, if it is a result.
+    pub fn result(&self) -> Option<Bytes<32>> {
+        self.slot.split('.').next()?.parse().ok()
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Placing {

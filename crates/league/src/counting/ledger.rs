@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use skidline_league_client::{RaceState, paper_id, unix_ms};
-use skidline_sync::{PublicKey, RaceResult, Seats};
+use skidline_sync::{Bytes, PublicKey, RaceResult, Seats};
 use sqlx::AnyConnection;
 
 use super::book::Book;
@@ -87,8 +87,8 @@ pub struct Case {
     /// Whether it has been concluded, which gives the next two.
     is_concluded: bool,
     fates: Vec<Fate>,
-    /// Of the result that counts.
-    signers: Vec<Seats>,
+    /// Of the result that counts, as in its [`Stamp`].
+    signed: (Vec<Seats>, Option<Bytes<16>>),
     /// Why nothing can be done with it.
     fault: Option<anyhow::Error>,
 }
@@ -138,8 +138,8 @@ pub async fn file(
                 }
             }
         }
-        let (result, signers) = (case.race.result, std::mem::take(&mut case.signers));
-        case.race.folio = folio.map(|folio| Stamp { folio, result, signers });
+        let (result, (signers, votes)) = (case.race.result, std::mem::take(&mut case.signed));
+        case.race.folio = folio.map(|folio| Stamp { folio, result, signers, votes });
         papers.extend(case.papers.drain(..).filter(|it| case.new_slots.contains(&it.slot)));
         races.push(case.race.clone());
     }
@@ -301,7 +301,7 @@ async fn lock_players(
 impl Case {
     fn of(race: Race) -> Case {
         let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
-        let (kept_bytes, papers, old_papers, new_slots, placings, fates, signers) =
+        let (kept_bytes, papers, old_papers, new_slots, placings, fates, signed) =
             Default::default();
         let (is_to_stamp, is_to_rate, is_to_judge, is_concluded) = Default::default();
         Case {
@@ -317,7 +317,7 @@ impl Case {
             is_to_judge,
             is_concluded,
             fates,
-            signers,
+            signed,
             fault,
         }
     }
@@ -349,7 +349,8 @@ impl Case {
         }
         let counted = self.results().find(|it| it.slot.parse().ok() == self.race.result);
         let counted = counted.and_then(|it| RaceResult::from_json(&it.file).ok());
-        self.signers = counted.as_ref().map(copies::signers).unwrap_or_default();
+        self.signed =
+            counted.map(|it| (copies::signers(&it), Some(copies::votes(&it)))).unwrap_or_default();
     }
 
     fn judge(&mut self, now: i64) -> Result<()> {
@@ -380,16 +381,24 @@ impl Case {
     }
 
     /// Every paper that gets a receipt is kept, but for a proof, or a record of a race that has a result, that names no new cheater.
+    /// Or for a further copy of a kept result that has no news.
     fn take(&mut self, paper: &Paper, now: i64, hearing_ms: i64) -> Result<(), Refusal> {
         let mut paper = paper.clone();
         match &paper.gist {
             Gist::Result(..) => {
-                if let Some(at) = self.papers.iter().position(|it| it.slot == paper.slot) {
-                    return self.merge(at, &paper).or(Err(Refusal::Unavailable));
-                } else if self.results().count() >= MOST_RESULTS
+                let copies = self.results().filter(|it| it.result() == paper.result()).count();
+                if copies > 0 {
+                    if self.merge(&paper).or(Err(Refusal::Unavailable))? {
+                        return Ok(());
+                    }
+                    paper.slot = format!("{}.{copies}", paper.slot);
+                }
+                if self.results().count() >= MOST_RESULTS
                     && !self.has_news(&paper).or(Err(Refusal::Unavailable))?
                 {
-                    return Err(Refusal::Enough("results of this race"));
+                    return (copies > 0)
+                        .then_some(())
+                        .ok_or(Refusal::Enough("results of this race"));
                 }
             }
             Gist::Record(new) if self.race.result.is_none() => {
@@ -423,17 +432,21 @@ impl Case {
         self.papers.iter().filter(|it| matches!(it.gist, Gist::Result(..)))
     }
 
-    /// The result that is kept `at` has come again, perhaps with other signatures.
-    fn merge(&mut self, at: usize, again: &Paper) -> Result<()> {
-        let mut kept = RaceResult::from_json(&self.papers[at].file)?;
-        if copies::merge(&mut kept, RaceResult::from_json(&again.file)?) {
-            self.papers[at].file = kept.to_json();
-            self.new_slots.insert(again.slot.clone());
-            if self.race.state == RaceState::Conflict {
-                (self.is_to_rate, self.is_to_judge) = (true, true);
+    /// A result has come again, perhaps with other signatures. Says whether a kept copy has just its votes, and so now all that it has.
+    fn merge(&mut self, again: &Paper) -> Result<bool> {
+        let (copy, mut has_it_all) = (RaceResult::from_json(&again.file)?, false);
+        for paper in self.papers.iter_mut().filter(|it| it.result() == again.result()) {
+            let mut kept = RaceResult::from_json(&paper.file)?;
+            has_it_all |= copies::votes(&kept) == copies::votes(&copy);
+            if copies::merge(&mut kept, &copy) {
+                paper.file = kept.to_json();
+                self.new_slots.insert(paper.slot.clone());
+                if self.race.state == RaceState::Conflict {
+                    (self.is_to_rate, self.is_to_judge) = (true, true);
+                }
             }
         }
-        Ok(())
+        Ok(has_it_all)
     }
 
     /// Whether one more result has a new signer, as a true one among false ones does, or changes the verdict.
@@ -477,7 +490,7 @@ impl Case {
         let race = &mut self.race;
         match (&paper.gist, race.state) {
             (Gist::Result(..), _) => {
-                race.result = race.result.or(paper.slot.parse().ok());
+                race.result = race.result.or(paper.result());
                 self.is_to_rate = true;
             }
             // A seat can sign a record at any time, even of a race that goes on without it.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::json;
 use skidline_protocol::wire::{
     Ballot, Certificate, Checkpoint, CheckpointCertificate, CheckpointVote, Claim, JoinRequest,
-    Log, Mark, Proof, Ruling, Run, SigningContext, Span, Tally, Vote, statement_text,
+    Log, Mark, Proof, Round, Ruling, Run, SigningContext, Span, Tally, Vote, statement_text,
 };
 use skidline_sync::{
     Abandonment, Account, Frame, Hash, LateProof, Life, Outcome, PerSeat, RaceResult, Roster, Seat,
@@ -24,6 +24,8 @@ pub struct Notary {
     pub last_inputs: Vec<(Seat, Frame)>,
     /// The seats that call its checkpoints fair. At first all do.
     pub fair: Seats,
+    /// The round in which its rulings are decided.
+    pub round: Round,
     /// The term of each seat that it signs inputs in.
     terms: PerSeat<u8>,
     log: Log,
@@ -47,7 +49,7 @@ impl Notary {
             (SigningContext::new(roster.clone()), Seats::NONE, Vec::new());
         let (terms, fair) = (PerSeat::default(), Seats::ALL);
         let mut notary =
-            Notary { keys, signers, dropped_out, last_inputs, context, fair, terms, log };
+            Notary { keys, signers, dropped_out, last_inputs, context, fair, round: 0, terms, log };
         let lives =
             PerSeat::from_fn(|seat| roster.first_life(seat).filter(|_| present.contains(seat)));
         notary.rule(Ruling::Start { lives, setup: Hash::default(), teams });
@@ -55,7 +57,11 @@ impl Notary {
     }
 
     pub fn rule(&mut self, ruling: Ruling) {
-        let body = Vote { height: self.log.height(), round: 0, ballot: Ballot::Precommit(ruling) };
+        let body = Vote {
+            height: self.log.height(),
+            round: self.round,
+            ballot: Ballot::Precommit(ruling),
+        };
         let sign = |seat: Seat| {
             (seat, self.context.sign(&self.keys[seat.index()], seat, body.clone()).signature)
         };

@@ -210,23 +210,6 @@ async fn the_last_seats_second_result_moves_no_photo_finish_of_two_others() {
     assert_eq!(places, "123", "known issue L218: their pair is no longer rated");
 }
 
-/// The second copy has a ruling more, which its statement does not show.
-#[tokio::test]
-#[should_panic(expected = "known issue L226")]
-async fn each_log_of_one_result_is_kept() {
-    let field = Field::open("").await;
-    let race = field.race().await;
-    let mut other = race.start();
-    other.rule(Ruling::Strike { after: Frame(77), out: Seats::NONE });
-    let [first, second] = [race.start(), other].map(|it| it.finish(order("01234567")));
-    assert_eq!(first.statement, second.statement);
-    for result in [first, second] {
-        field.result(&race, &result).await.unwrap();
-    }
-    let kept = field.count("SELECT slot FROM papers WHERE LOWER(file) LIKE '%strike%'").await;
-    assert_eq!(kept, 1, "known issue L226: only the first is");
-}
-
 #[tokio::test]
 #[should_panic(expected = "known issue L440")]
 async fn a_link_comes_back_with_a_player_who_has_no_paper() {

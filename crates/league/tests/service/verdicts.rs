@@ -393,3 +393,60 @@ async fn a_record_with_no_news_leaves_a_race_as_an_earlier_release_rated_it() {
     field.record(&race, &record(2)).await.unwrap();
     assert_eq!(table(&field, &race).await, before);
 }
+
+/// The second copy has a ruling more, which its statement does not show.
+#[tokio::test]
+async fn each_log_of_one_result_is_kept() {
+    let field = Field::open("").await;
+    let race = field.race().await;
+    let mut other = race.start();
+    other.rule(Ruling::Strike { after: Frame(77), out: Seats::NONE });
+    let [first, second] = [race.start(), other].map(|it| it.finish(order("01234567")));
+    assert_eq!(first.statement, second.statement);
+    for result in [&first, &second, &second, &first] {
+        assert_eq!(field.result(&race, result).await.unwrap().state, RaceState::Finished);
+    }
+    let kept = field.count("SELECT slot FROM papers WHERE LOWER(file) LIKE '%strike%'").await;
+    assert_eq!((kept, field.count("SELECT slot FROM papers").await), (1, 2));
+    assert_eq!(field.places(&race).await, "12345678");
+    assert!(field.standings(&race).await.iter().all(|it| it.races == 1));
+    let path = format!("/v1/races/{}/papers", race.id());
+    assert_eq!(field.copies[0].get::<Vec<serde_json::Value>>(&path).await.unwrap().len(), 2);
+}
+
+/// Seats 0 to 4 vote for two ends in round 1. The true one was decided in round 0 too, and only seats 3 to 7 have signed its statement.
+#[tokio::test]
+async fn a_copy_of_another_round_is_evidence_whichever_comes_first() {
+    let field = Field::open("").await;
+    for first in 0..3 {
+        let race = field.race().await;
+        let by = |signers, round, ranking| {
+            let mut notary = race.start();
+            (notary.signers, notary.round) = (seats(signers), round);
+            notary.finish(order(ranking))
+        };
+        let (early, mut telling) = (by("34567", 0, "76543210"), by("01234", 1, "76543210"));
+        telling.signatures.clone_from(&early.signatures);
+        let mut results = [early, telling, by("01234", 1, "01234567")];
+        results.rotate_left(first);
+        for result in &results {
+            field.result(&race, result).await.unwrap();
+        }
+        assert_eq!(field.moves(&race).await, "-----===", "{first}");
+    }
+}
+
+/// An honest race may end so. However many copies come, each gets its receipt.
+#[tokio::test]
+async fn a_result_that_was_decided_in_many_rounds_counts_once() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    for round in 0..5 {
+        let mut notary = race.start();
+        notary.round = round;
+        let receipt = field.result(&race, &notary.finish(order("3210"))).await.unwrap();
+        assert_eq!((receipt.state, &*field.places(&race).await), (RaceState::Finished, "4321"));
+    }
+    assert!(field.standings(&race).await.iter().all(|it| it.races == 1 && it.fine == 0.0));
+    assert_eq!(field.count("SELECT slot FROM papers").await, 3);
+}
