@@ -3,6 +3,7 @@
 mod book;
 mod copies;
 mod ledger;
+mod probe;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -23,6 +24,7 @@ use crate::tables::{Paper, Race};
 use crate::uptime::Uptime;
 use ledger::long::{self, Draft};
 use ledger::{Case, Filed, Filing, Motion};
+use probe::Probe;
 pub use verdict::Gist;
 
 /// How often a filing finds its rows taken and tries again, before it has its whole batch wait for them.
@@ -32,6 +34,7 @@ const TRIES: u32 = 8;
 type Desk = Turns<Option<Race>>;
 
 pub struct Counter {
+    pub probe: Probe,
     lookups: Batcher<String, Option<Race>>,
     filings: Batcher<Filing, Filed>,
     long_races: Batcher<String, Option<Case>>,
@@ -58,6 +61,7 @@ impl Counter {
         let covers = book::Book::default();
         let look_at_books = move |database, lists| book::look_up(database, lists, covers.clone());
         Counter {
+            probe: Probe::new(database, metrics),
             lookups: Batcher::new(lookups, database, metrics, look_up),
             filings: Batcher::new(filings, database, metrics, file),
             long_races: Batcher::new(long_races, database, metrics, long::read),

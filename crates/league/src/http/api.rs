@@ -307,11 +307,11 @@ async fn paper(
     Ok((JSON, file.ok_or(Refusal::Unknown("paper"))?).into_response())
 }
 
-/// Whether this copy can read the league's database, and write to it.
+/// Whether this copy can read the league's database, and write requests and papers to it.
 #[utoipa::path(get, path = "/health", responses((status = 200, body = String), (status = 503, body = Problem)))]
 async fn health(State(league): Shared) -> Result<&'static str, Refusal> {
     let read = league.fetch(league.database.try_a_read());
-    tokio::try_join!(read, league.gate.try_a_write())?;
+    tokio::try_join!(read, league.gate.try_a_write(), league.counter.probe.try_a_paper())?;
     Ok("ok\n")
 }
 

@@ -451,3 +451,27 @@ async fn a_newer_record_that_returns_takes_back_the_win_of_an_older_one() {
     field.record(&race, &newer).await.unwrap();
     assert_eq!(field.places(&race).await, "----");
 }
+
+#[tokio::test]
+async fn a_copy_that_can_keep_no_paper_is_not_healthy() {
+    let field = Field::open("--seats 2").await;
+    let health = async || {
+        crate::requests::send(&field.urls[0], "GET /health", ("accept", "*/*"), b"").await.0
+    };
+    let race = field.race().await;
+    // At first it has never tried. Then it has, and a player is turned away.
+    for is_refused in [false, true] {
+        field.sql("ALTER TABLE papers RENAME TO gone").await;
+        if is_refused {
+            assert_eq!(
+                refusal(field.result(&race, &race.start().finish(order("01"))).await).0,
+                503
+            );
+        }
+        for _ in 0..10 {
+            assert_eq!(health().await, 503);
+        }
+        field.sql("ALTER TABLE gone RENAME TO papers").await;
+        assert_eq!((health().await, field.count("SELECT slot FROM papers").await), (200, 0));
+    }
+}

@@ -223,14 +223,3 @@ async fn a_link_comes_back_with_a_player_who_has_no_paper() {
     copy.hand_in_saved(&race.keys[0], race.id(), &data).await.unwrap();
     assert_eq!(field.page(&race).await.links, [(0, link)], "known issue L440");
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue L701")]
-async fn a_copy_that_can_keep_no_paper_is_not_healthy() {
-    let field = Field::open("").await;
-    field.sql("ALTER TABLE papers RENAME TO gone").await;
-    for _ in 0..20 {
-        let status = send(&field.urls[0], "GET /health", ("accept", "*/*"), b"").await.0;
-        assert_ne!(status, 200, "known issue L701");
-    }
-}
