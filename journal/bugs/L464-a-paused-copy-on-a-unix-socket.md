@@ -11,11 +11,10 @@ The queue was read under the lock, and only `tcp_user_timeout` ended a write tha
 ## Fix
 The queue is read with no lock, as on SQLite. The tickets of each race are locked and looked at again anyway.
 
-## What is left
-By reading, a copy that is paused as it reads megabytes of one race's papers by that socket keeps the races of that batch locked.
+A copy that was paused as it read a batch's rows by that socket still kept those races locked. So each copy's sweep ends any session of the league that has been stuck writing to its client for a statement's 8 s.
 
 ## Tests
-`paused_matcher` in `tools/league/cases.py`, which now goes by that socket.
+`paused_matcher` in `tools/league/cases.py`, which now goes by that socket. `a_copy_that_is_paused_as_it_reads_loses_its_locks` in `crates/league/tests/service/postgres.rs`.
 
 ## Cost
-Every copy reads the queue ten times a second.
+Every copy reads the queue ten times a second, and `pg_stat_activity` every 2 s.

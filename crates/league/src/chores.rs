@@ -52,6 +52,7 @@ async fn close_hearings(league: &League) -> Result<()> {
 /// A bounded amount at a time, so that it catches up after an outage too.
 async fn sweep(league: &League) -> Result<()> {
     league.gate.forget_the_idle();
+    league.database.end_the_unread().await?;
     let Some(mut turn) = league.database.take_turn(Turn::Sweeping).await? else { return Ok(()) };
     let now = unix_ms();
     let sql =

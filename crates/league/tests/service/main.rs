@@ -11,6 +11,7 @@ mod keeping;
 mod known_issues;
 mod long;
 mod pages;
+mod postgres;
 mod proofs;
 mod queue;
 mod requests;
