@@ -159,7 +159,7 @@ pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Result<Option<Signed>
         .map_or_else(|| read_json(&call_path(data)), |it| Ok(Some(it)))
 }
 
-/// Keeps a link in its race's own folder. It is then offered after each paper, so that a league that has lost it takes it back.
+/// Keeps a link in its race's own folder. It is then offered again with each handing in, so that a league that has lost it takes it back.
 pub fn save_link(data: &DataFolder, link: &Link) -> Result<(), Error> {
     write_json(link_path(data, link.kind), link)
 }

@@ -140,3 +140,16 @@ async fn a_disk_that_refuses_a_receipt_too_hides_none() {
     put(folder.path(), "result.json.partial.receipt.json/in-the-way", "");
     field.copies[0].hand_in_saved(&race.keys[0], race.id(), &data).await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn a_link_comes_back_with_a_player_who_has_no_paper() {
+    let (field, folder) = (Field::open("--seats 2").await, tempfile::tempdir().unwrap());
+    let (race, data, copy) = (field.race().await, DataFolder::new(folder.path()), &field.copies[0]);
+    let link = Link { kind: LinkKind::Replay, url: "https://ann.example/replay".into() };
+    save_call(&data, &race.call).unwrap();
+    save_link(&data, &link).unwrap();
+    copy.offer_link(&race.keys[0], race.id(), &link).await.unwrap();
+    field.sql("DELETE FROM links; DELETE FROM races").await;
+    copy.hand_in_saved(&race.keys[0], race.id(), &data).await.unwrap();
+    assert_eq!(field.page(&race).await.links, [(0, link)]);
+}

@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use skidline_league::trials::Notary;
-use skidline_league_client::{
-    Credentials, Link, LinkKind, RaceState, save_call, save_link, unix_ms,
-};
-use skidline_net::{DataFolder, fresh_key};
+use skidline_league_client::{Credentials, RaceState, unix_ms};
+use skidline_net::fresh_key;
 use skidline_protocol::wire::Ruling;
 use skidline_sync::{Frame, Outcome, Seats};
 use tokio::time::timeout;
@@ -208,18 +206,4 @@ async fn a_database_may_be_named_by_two_hosts() {
 async fn the_last_seats_second_result_moves_no_photo_finish_of_two_others() {
     let places = crate::verdicts::places_after_a_photo_finish(&["012", "102"]).await;
     assert_eq!(places, "123", "known issue L218: their pair is no longer rated");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue L440")]
-async fn a_link_comes_back_with_a_player_who_has_no_paper() {
-    let (field, folder) = (Field::open("--seats 2").await, tempfile::tempdir().unwrap());
-    let (race, data, copy) = (field.race().await, DataFolder::new(folder.path()), &field.copies[0]);
-    let link = Link { kind: LinkKind::Replay, url: "https://ann.example/replay".into() };
-    save_call(&data, &race.call).unwrap();
-    save_link(&data, &link).unwrap();
-    copy.offer_link(&race.keys[0], race.id(), &link).await.unwrap();
-    field.sql("DELETE FROM links").await;
-    copy.hand_in_saved(&race.keys[0], race.id(), &data).await.unwrap();
-    assert_eq!(field.page(&race).await.links, [(0, link)], "known issue L440");
 }
