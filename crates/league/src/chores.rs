@@ -42,10 +42,14 @@ async fn note_uptime(league: &League) -> Result<uptime::Uptime> {
 }
 
 async fn close_hearings(league: &League) -> Result<()> {
+    // Before the note, which then has any outage that this request has ended.
+    let last_knock = league.door.last_knock();
     let uptime = note_uptime(league).await?;
     if uptime.up_at < uptime.up_since + league.settings.hearing_ms() {
         return Ok(());
     }
+    // Notes go on for a while after the last request, though the way here may have been cut just after it.
+    let uptime = uptime::Uptime { up_at: uptime.up_at.min(last_knock), ..uptime };
     league.counter.close_hearings(&league.database, uptime).await
 }
 

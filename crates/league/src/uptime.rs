@@ -47,6 +47,11 @@ impl Door {
         *open = if now - open.end > QUIET { now } else { open.start }..now;
     }
 
+    /// Until when requests are known to have got through.
+    pub fn last_knock(&self) -> i64 {
+        date(self.lock().end)
+    }
+
     fn open_since(&self) -> Option<Instant> {
         Some(self.lock()).filter(|it| it.end.elapsed() <= QUIET).map(|it| it.start)
     }
@@ -54,6 +59,11 @@ impl Door {
     fn lock(&self) -> MutexGuard<'_, Range<Instant>> {
         self.0.lock().expect("nothing panics while it is held")
     }
+}
+
+/// By the wall's clock, as it is set now.
+pub fn date(instant: Instant) -> i64 {
+    unix_ms() - instant.elapsed().as_millis() as i64
 }
 
 /// Notes that the league is up, if requests come by this copy's `door`.
@@ -75,7 +85,6 @@ async fn note_after(
     hearing_ms: i64,
 ) -> Result<Uptime> {
     let (Some(opened), now) = (door.open_since(), unix_ms()) else { return Ok(last) };
-    let date = |it: Instant| now - it.elapsed().as_millis() as i64;
     let times = [now, date(opened), database.servers.last_trouble().map_or(0, date)];
     if last.up_at >= now - GAP_MS {
         return write(&mut database.connect().await?, &last, times).await;

@@ -690,3 +690,17 @@ async fn a_team_race_that_is_abandoned_or_void_is_rated_by_its_teams() {
         );
     }
 }
+
+/// The proxy may have died just after the last request.
+#[tokio::test]
+async fn a_hearing_with_a_silent_seat_ends_only_once_a_request_has_come_after_it() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 3600").await;
+    let race = field.race().await;
+    report(&field, &race, "23", 120, "3210").await;
+    let due = field.copies[0].now_ms() + 100;
+    field.sql(&format!("UPDATE races SET due = {due}")).await;
+    field.until_found(&format!("SELECT id FROM league WHERE up_at > {due} + 3000")).await;
+    assert_eq!(field.count("SELECT id FROM races WHERE state = 'reported'").await, 1);
+    field.until_rated(&race).await;
+    assert_eq!(field.places(&race).await, "4321");
+}

@@ -1,0 +1,18 @@
+# L881. A hearing that ended just after the proxy had died rated the race by its quitter's record
+
+**State:** fixed. **Found by:** a tester. It is what was left of [L219](L219-a-league-that-is-cut-off.md).
+
+## How it showed
+The proxy died for 100 s, and three of four finished and could not hand in. 22 s into that the hearing ended, in 3 of 3. Once the signed winner was rated last.
+
+## Cause
+A copy can tell a quiet time from a cut only after 30 s, and took those 30 s for time in which it could be reached.
+
+## Fix
+A hearing with a silent seat ends only at a copy that has had a request since it was due. After a cut, that request has the outage noted first.
+
+## Tests
+`a_hearing_with_a_silent_seat_ends_only_once_a_request_has_come_after_it` in `crates/league/tests/service/abandoned.rs`.
+
+## Cost
+In a quiet league such a hearing lasts until the next request. If that is over 30 s after the last, it is an outage, as it is at any other time of a hearing.
