@@ -55,7 +55,7 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
                 let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
                 let answers = metrics.timed(lane.name, work(database.clone(), questions)).await;
                 if answers.is_none() {
-                    database.servers.handle_failure();
+                    database.servers.handle_failure(began.into_std());
                 }
                 for (asker, answer) in askers.into_iter().zip(answers.unwrap_or_default()) {
                     let _hung_up = asker.send(answer);

@@ -20,6 +20,7 @@ pub async fn run(league: Arc<League>) -> Infallible {
         // By itself too, so that a long round of hearings leaves no gap.
         never = every(1000, league, "uptime", || async { note_uptime(league).await.map(drop) }) => never,
         never = every(1000, league, "hearings", || close_hearings(league)) => never,
+        never = every(1000, league, "reviews", || review_hearings(league)) => never,
         never = every(2000, league, "sweeping", || sweep(league)) => never,
         never = every(2000, league, "naming", || list_names(league, &last_named)) => never,
     }
@@ -51,6 +52,17 @@ async fn close_hearings(league: &League) -> Result<()> {
     // Notes go on for a while after the last request, though the way here may have been cut just after it.
     let uptime = uptime::Uptime { up_at: uptime.up_at.min(last_knock), ..uptime };
     league.counter.close_hearings(&league.database, uptime).await
+}
+
+/// While this copy could not reach the database, it could not say so either, and others went on ending hearings.
+async fn review_hearings(league: &League) -> Result<()> {
+    let Some(failed) = league.database.servers.to_review() else { return Ok(()) };
+    let outage = uptime::date(failed.start)..uptime::date(failed.end);
+    uptime::note_outage(&league.database, outage.end).await?;
+    if league.counter.review_hearings(&league.database, outage).await? {
+        league.database.servers.handle_review(failed);
+    }
+    Ok(())
 }
 
 /// A bounded amount at a time, so that it catches up after an outage too.

@@ -8,6 +8,7 @@ mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::iter::repeat;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
@@ -158,13 +159,32 @@ impl Counter {
         let sql =
             "SELECT * FROM races WHERE state = 'reported' AND due <= $1 ORDER BY due LIMIT 500";
         let due: Vec<Race> = database.connect().await?.select(sql, [unix_ms().into()]).await?;
-        let close = |race: Race| {
-            let counter = self.clone();
-            async move { counter.file(&race.id, Motion::Close(uptime)).await }
-        };
         // One that fails is due again later.
-        tokio::task::JoinSet::from_iter(due.into_iter().map(close)).join_all().await;
+        self.file_each(due, Motion::Close(uptime)).await;
         Ok(())
+    }
+
+    /// Rates anew some of the races whose hearing had a part of `outage` in it, and was ended as if it had none. Says whether it has tried all.
+    pub async fn review_hearings(
+        self: &Arc<Self>,
+        database: &Database,
+        outage: Range<i64>,
+    ) -> Result<bool> {
+        let sql = "SELECT * FROM races WHERE state = 'abandoned' AND due >= $1 AND id < $2 AND lost = $3 ORDER BY due LIMIT 500";
+        let parameters =
+            [outage.start.into(), Race::id_at(outage.end).into(), Race::NOT_LOST.into()];
+        let races: Vec<Race> = database.connect().await?.select(sql, parameters).await?;
+        let is_done = races.len() < 500;
+        self.file_each(races, Motion::Review).await;
+        Ok(is_done)
+    }
+
+    async fn file_each(self: &Arc<Self>, races: Vec<Race>, motion: Motion) {
+        let file = |race: Race| {
+            let (counter, motion) = (self.clone(), motion.clone());
+            async move { counter.file(&race.id, motion).await }
+        };
+        tokio::task::JoinSet::from_iter(races.into_iter().map(file)).join_all().await;
     }
 
     async fn file(&self, race: &str, motion: Motion) -> Result<Race, Refusal> {

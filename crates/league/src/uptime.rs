@@ -78,6 +78,12 @@ pub async fn note(database: &Database, door: &Door, hearing_ms: i64) -> Result<U
     Ok(noted)
 }
 
+/// Whether or not requests still come to this copy.
+pub async fn note_outage(database: &Database, until: i64) -> Result<()> {
+    let sql = "UPDATE league SET down_until = $1 WHERE down_until < $1";
+    database.connect().await?.run(sql, [until.into()]).await
+}
+
 async fn note_after(
     last: Uptime,
     database: &Database,

@@ -53,6 +53,8 @@ pub enum Motion {
     Take(Arc<Paper>),
     /// Rates the race, if its hearing is over.
     Close(Uptime),
+    /// Rates it anew, since an outage has turned out to be in its hearing.
+    Review,
 }
 
 pub enum Filed {
@@ -331,6 +333,7 @@ impl Case {
                 self.is_to_stamp |= !was_counted;
             }
             &Motion::Close(uptime) => self.close(uptime, now),
+            Motion::Review => self.review(),
         }
         Ok(())
     }
@@ -515,6 +518,14 @@ impl Case {
             if self.race.id < Race::id_at(uptime.down_until) && self.race.lost == Race::NOT_LOST {
                 self.race.lost = Race::MAYBE_LOST;
             }
+        }
+    }
+
+    fn review(&mut self) {
+        if (self.race.state, self.race.lost) == (RaceState::Abandoned, Race::NOT_LOST) {
+            (self.race.lost, self.is_to_rate, self.is_to_judge) = (Race::MAYBE_LOST, true, true);
+            // They no longer add up to what they were rated as.
+            self.old_papers.clear();
         }
     }
 

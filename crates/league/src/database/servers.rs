@@ -1,10 +1,14 @@
 //! Whether the database may have gone back under this copy. Another server shows that, or a start of this one, tables that are made anew,
 //! or a note of uptime that has gone. And when it last failed a player.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
 use serde_json::Value;
+
+/// They are a second or more apart. So they outlast any other copy's round of hearings that began before the first.
+const REVIEWS: u32 = 12;
 
 #[derive(Clone, Default)]
 pub struct Servers(Arc<Mutex<Seen>>);
@@ -16,7 +20,10 @@ struct Seen {
     /// The last note of uptime that was read or written.
     up_at: i64,
     changed: Option<Instant>,
-    failed: Option<Instant>,
+    /// From the first of the latest run of failures to its last.
+    failed: Option<Range<Instant>>,
+    /// How often the hearings that ended in that run are yet to be looked for. The run lasts until then.
+    reviews: u32,
 }
 
 impl Servers {
@@ -46,15 +53,29 @@ impl Servers {
         self.lock().changed
     }
 
-    /// Work that players had asked for has failed.
-    pub fn handle_failure(&self) {
-        self.lock().failed = Some(Instant::now());
+    /// Work that players had asked for, and that `began` then, has failed.
+    pub fn handle_failure(&self, began: Instant) {
+        let mut seen = self.lock();
+        let run = seen.failed.as_ref().filter(|_| seen.reviews > 0);
+        let first = run.map_or(began, |it| it.start.min(began));
+        (seen.failed, seen.reviews) = (Some(first..Instant::now()), REVIEWS);
+    }
+
+    /// A time in which this copy turned players away, and other copies may not have known.
+    pub fn to_review(&self) -> Option<Range<Instant>> {
+        let seen = self.lock();
+        seen.failed.clone().filter(|_| seen.reviews > 0)
+    }
+
+    pub fn handle_review(&self, failed: Range<Instant>) {
+        let mut seen = self.lock();
+        seen.reviews -= u32::from(seen.failed == Some(failed));
     }
 
     /// The last time at which a paper may have been refused or lost.
     pub fn last_trouble(&self) -> Option<Instant> {
         let seen = self.lock();
-        seen.changed.max(seen.failed)
+        seen.changed.max(seen.failed.as_ref().map(|it| it.end))
     }
 
     fn lock(&self) -> MutexGuard<'_, Seen> {

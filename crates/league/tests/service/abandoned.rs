@@ -704,3 +704,27 @@ async fn a_hearing_with_a_silent_seat_ends_only_once_a_request_has_come_after_it
     field.until_rated(&race).await;
     assert_eq!(field.places(&race).await, "4321");
 }
+
+/// One hearing was over before a copy failed a player. The other stands for one that a second copy ended meanwhile.
+#[tokio::test]
+async fn a_hearing_that_ended_while_a_copy_turned_players_away_is_rated_anew() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let [before, meanwhile] = [field.race().await, field.race().await];
+    for race in [&before, &meanwhile] {
+        report(&field, race, "3", 120, "3210").await;
+        field.until_rated(race).await;
+        assert_eq!(field.places(race).await, "4321");
+    }
+    field
+        .sql(&format!("UPDATE races SET due = due + 3600000 WHERE id = '{}'", meanwhile.id()))
+        .await;
+    field.sql("ALTER TABLE papers RENAME TO gone").await;
+    let result = meanwhile.start().finish(order("0123"));
+    assert_eq!(refusal(field.result(&meanwhile, &result).await).0, 503);
+    field.sql("ALTER TABLE gone RENAME TO papers").await;
+    field.until_found("SELECT id FROM races WHERE lost = 2").await;
+    assert_eq!([field.places(&before).await, field.places(&meanwhile).await], ["4321", "----"]);
+    assert_eq!(field.moves(&meanwhile).await, "====");
+    field.result(&meanwhile, &result).await.unwrap();
+    assert_eq!(field.places(&meanwhile).await, "1234");
+}

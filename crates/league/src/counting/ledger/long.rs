@@ -55,7 +55,7 @@ pub(super) fn admit(
         kept.map_or(0, |it| it.kept_bytes)
             + match &filing.motion {
                 Motion::Take(paper) => paper.file.len(),
-                Motion::Close(_) => 0,
+                Motion::Close(_) | Motion::Review => 0,
             }
     };
     let order = BTreeSet::from_iter(filings.iter().map(weigh).zip(0..));

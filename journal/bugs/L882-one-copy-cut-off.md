@@ -1,0 +1,23 @@
+# L882. One copy turned results away, and another rated the race by its quitter's record
+
+**State:** fixed, unless that copy dies before it reaches the database again. **Found by:** a tester. It is what was left of [L701](L701-a-refused-paper-is-no-outage.md) with several copies.
+
+## How it showed
+The copy that the players reached lost its line to PostgreSQL for 100 s. Three finishers got 503 and left, and the other copy ended the hearing, in 3 of 3. Once the quitter had the win.
+
+## Cause
+An outage was taken to be known by the time that a hearing ends. But a copy can tell of its failures only through the database.
+
+## Fix
+A copy remembers when its run of failures began. Once it is back it notes the outage, whether or not requests still come to it, and has the races whose hearings ended since then rated anew.
+It looks twelve times, since another copy may be ending a hearing just then.
+
+## What is left
+The wrong rating stands until that copy is back, and if it dies first, until a finisher is. To the others, a copy that is cut off looks just like one that was killed and failed nobody.
+To count each lost copy as an outage would let every restart of one erase the defeats of quitters, and was not built.
+
+## Tests
+`a_hearing_that_ended_while_a_copy_turned_players_away_is_rated_anew` in `crates/league/tests/service/abandoned.rs`. The tests of `upgrade.rs` there take both releases' databases through the new migration.
+
+## Cost
+An index of the abandoned races. The first copy of an upgrade reads all races to build it, and running copies can't count results meanwhile.
