@@ -20,6 +20,8 @@ It bounded the lead, and was taken out again.
 - Among five it failed `false-marks-silence-a-rival`. Two liars kept certificates from one seat, which stopped alone and lost inputs.
 - Among four and eight it cost honest races their result. With half of the seats' physics wrong for 20 s, 6 of 6 had a result without the stop and none with it, since no later checkpoint brought another try. To spare a split would spare cheaters who vote for a wrong state.
 
+The league can't bound the age by itself. If it did not rate by old standings, whoever kept back its votes could erase a defeat, which pays more.
+
 What is left to try is the duel's reruns and second votes at every size, with fair certificates that a seat can fetch.
 
 ## Tests

@@ -24,5 +24,7 @@ No rule mends that: either result must count if it is the only one, so to keep t
 ## Cost
 A dead heat in such a race is not rated until its result comes.
 
-## Left to try
-From a review. The argument above covers only the league's rules. The record of a removal, which a larger quorum signs, could order finishers who tie.
+## Why a removal's record can't order them
+A review proposed that, since a larger quorum signs it. But that quorum does not know the order. A game gives `ranking` and its draws only at the end, and until then promises only the frame of each crossing.
+`standings` may be empty, has no draws, and need not agree with the ranking: a penalty can part two who crossed together. So two races can be the same up to the record, and differ in that pair's true order.
+A record that fixed it would sign a wrong result for an honest race, to spare one that has a cheater an unrated pair. It takes a new promise from each game, its final order at the line. That was not built.

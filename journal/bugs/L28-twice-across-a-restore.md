@@ -17,6 +17,8 @@ And from when it finds that a note of uptime has gone, as after a snapshot of a 
 ## What is left
 A request can still be made again within its 30 s in the second before a copy looks at the note, at a copy that looks only after another has written a new one, or if it was signed by a clock that is ahead.
 A copy could remember its own nonces, but the request can go to another, and they share nothing but the database.
+A copy that has read nothing since the snapshot sees just what it would if the request were new, so no rule of its own can refuse it. The request would have to name one copy, and copies are behind one address.
+To refuse every time that is ahead of the league's would close the last case, and break the 30 s that clients are promised. The note's first form took [a clock that was set back](L880-a-clock-set-back-was-a-rewind.md) for a rewind.
 
 A life that asks again is called again, since the database is just as if it had never asked. That gives no wrong answer. A process takes one call, and a race's signatures are good in no other.
 In the other race it is a no-show, which is not rated, and not barred either, since the note that it was given the call is lost or was never made. Its rivals there may have no race.

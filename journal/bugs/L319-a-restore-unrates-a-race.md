@@ -1,6 +1,6 @@
 # L319. A restore unrates an abandoned race for good
 
-**State:** open. **Found by:** a tester.
+**State:** open, and has no fix while a seat is silent. **Found by:** a tester.
 
 ## How it showed
 Every paper came back, and nobody was rated, since two killed seats never had a record.
@@ -14,6 +14,10 @@ Two fixes were built, and both undone, since each gave a wrong win.
 - Doing so only if a receipt shows a lost record, and none a result. A loser who had such a receipt still won, until the winner came back.
 
 A silent seat that has no paper looks the same to the league as one that holds a lost result. Places that the log has fixed are rated in any case.
+
+No receipt can tell them apart. Take any past in which the race was rated by its records. A second past is the same, but that a silent seat hands in a result just before the database is lost, after the last receipt that anyone else was given.
+The backup, and all that the others can show, are the same in both. To rate the first by its records gives the second a winner against a confirmed result, which is how both attempts failed.
+Only that seat can say that it has no paper. A request for that was not built, and would not help for a seat that stays away, as those of this find did.
 
 The rule that a paper with no news moves nobody at first kept an older record's winner after a restore, which a tester found. It is now not applied to a race that has lost papers:
 `a_newer_record_that_returns_takes_back_the_win_of_an_older_one`.

@@ -31,6 +31,7 @@ In `crates/league/tests/service`: `a_result_counts_though_three_liars_have_had_a
 The stale answer and the files' mode have none.
 `free_keys_cannot_have_the_league_keep_a_long_paper_for_good` in `known_issues.rs` is expected to fail, and so is `slow_senders_who_hold_every_place_leave_one_for_a_long_result` in `crates/league/src/http/bodies/tests.rs`.
 Those places bound a copy's memory, and a body must be whole before its signature can say whose it is. To sign its hash in a header would mend that for all but free keys. That changes the form of a request, and was not tried.
+It would not stop those who did this, for free keys can have seats in races of their own. Until its last byte, such a body is just like an honest one, so any rule that gives one a place gives it to the other.
 
 ## Cost
 A proxy must let longer bodies through. There are two new refusals, `enough` and `missed`. The no-show of an abandoned race is not barred.
