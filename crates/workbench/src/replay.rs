@@ -23,7 +23,7 @@ pub struct ReplayArgs {
     /// The roster of the race, which alone is trusted [default: that in a race.skid, roster.json beside the first replay, or a data folder's race.json]
     #[arg(long)]
     roster: Option<PathBuf>,
-    /// The result to confirm [default: that in a race.skid, or a valid one beside the first replay]
+    /// The result to confirm [default: that in a race.skid, or a valid one beside any replay]
     #[arg(long)]
     result: Option<PathBuf>,
 }
@@ -45,7 +45,7 @@ pub fn replay<G: Playable>(
     let mut within = Within::default();
     let files = paths.iter().map(|path| read_replay(path, &mut within));
     let files = files.collect::<Result<Vec<_>>>()?;
-    let folder = paths[0].parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+    let folder = folder_of(&paths[0]);
     let (data, mut beside) = (DataFolder::new(folder), folder.join(ROSTER_FILE));
     let is_there = |path: &Path| is_there(path).map_err(FileError::about("file", path));
     if !is_there(&beside)? && RosterFile::read(&data.owner_path()).is_ok() {
@@ -55,14 +55,18 @@ pub fn replay<G: Playable>(
         (None, Some(roster)) => roster,
         (given, _) => RosterFile::read(&given.unwrap_or(beside))?.roster,
     };
-    let result = args.result.map(|it| read_result(&it)).transpose()?.or(within.result);
-    if result.is_none()
-        && is_there(&data.rulings_path())?
-        && files_ending(folder, "result.json")?.is_empty()
-    {
-        return without_a_result::<G>(&data.rulings_path(), &roster, &files, &paths);
-    }
-    let result = result.map_or_else(|| find_result(folder, &roster), Ok)?;
+    let result = match args.result.map(|it| read_result(&it)).transpose()?.or(within.result) {
+        Some(result) => result,
+        None => {
+            let results = results_beside(&paths)?;
+            if results.is_empty() {
+                let rulings = rulings_beside(&paths)?;
+                ensure!(!rulings.is_empty(), "{} holds no result", folder.display());
+                return without_a_result::<G>(&rulings, &roster, &files, &paths);
+            }
+            first_valid(&results, &roster)?
+        }
+    };
 
     let race = match Replayed::check(&roster, &result, &files, G::from_rules) {
         Ok(race) => race,
@@ -95,23 +99,43 @@ pub fn replay<G: Playable>(
     Ok(ExitCode::SUCCESS)
 }
 
-/// For the folder of a player whose race ended with no result.
+/// The rulings that lie beside each replay, if any do.
+fn rulings_beside(paths: &[PathBuf]) -> Result<Vec<(usize, Rulings)>> {
+    let mut found = Vec::new();
+    for (file, replay) in paths.iter().enumerate() {
+        let path = DataFolder::new(folder_of(replay)).rulings_path();
+        if is_there(&path).map_err(FileError::about("rulings", &path))? {
+            let json = read_text(&path).map_err(FileError::about("rulings", &path))?;
+            let rulings =
+                serde_json::from_str(&json).map_err(FileError::about("rulings", &path))?;
+            found.push((file, rulings));
+        }
+    }
+    Ok(found)
+}
+
+/// For the folders of players whose race ended with no result. It goes by the one who saw most.
 fn without_a_result<G: Playable>(
-    path: &Path,
+    rulings: &[(usize, Rulings)],
     roster: &Roster,
     files: &[Replay],
     paths: &[PathBuf],
 ) -> Result<ExitCode> {
-    let json = read_text(path).map_err(FileError::about("rulings", path))?;
-    let rulings: Rulings =
-        serde_json::from_str(&json).map_err(FileError::about("rulings", path))?;
-    let race = match rulings.run(roster, files, G::from_rules) {
-        Ok(race) => race,
-        Err(problem) => {
-            warn!("{}", complaint(&problem, paths));
-            return Ok(ExitCode::FAILURE);
+    let height = rulings.iter().map(|it| it.1.height()).max();
+    let mut races = Vec::new();
+    for (own, rulings) in rulings.iter().filter(|it| Some(it.1.height()) == height) {
+        let (mut files, mut paths) = (files.to_vec(), paths.to_vec());
+        files.swap(0, *own);
+        paths.swap(0, *own);
+        match rulings.run(roster, &files, G::from_rules) {
+            Ok(race) => races.push(race),
+            Err(problem) => {
+                warn!("{}", complaint(&problem, &paths));
+                return Ok(ExitCode::FAILURE);
+            }
         }
-    };
+    }
+    let race = races.into_iter().max_by_key(|it| it.last).context("there are no rulings")?;
     say!(
         "no result: the signed inputs go as far as frame {}, and lead to state {}",
         race.last,
@@ -154,13 +178,21 @@ fn replay_paths(path: &Path) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// The first valid result in `folder`. If none is valid, the first of all, to be rejected.
-fn find_result(folder: &Path, roster: &Roster) -> Result<RaceResult> {
-    let paths = files_ending(folder, "result.json")?;
+fn folder_of(file: &Path) -> &Path {
+    file.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."))
+}
+
+fn results_beside(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let mut folders = Vec::from_iter(paths.iter().map(|it| folder_of(it)));
+    folders.dedup();
+    let results = folders.iter().map(|it| files_ending(it, "result.json"));
+    Ok(results.collect::<Result<Vec<_>>>()?.concat())
+}
+
+/// The first valid result. If none is valid, the first of all, to be rejected.
+fn first_valid(paths: &[PathBuf], roster: &Roster) -> Result<RaceResult> {
     let mut results = paths.iter().filter_map(|path| read_result(path).ok());
-    results.find(|result| result.verify(roster).is_ok()).map(Ok).unwrap_or_else(|| {
-        read_result(paths.first().with_context(|| format!("{} holds no result", folder.display()))?)
-    })
+    results.find(|result| result.verify(roster).is_ok()).map_or_else(|| read_result(&paths[0]), Ok)
 }
 
 fn files_ending(folder: &Path, suffix: &str) -> Result<Vec<PathBuf>> {

@@ -164,3 +164,25 @@ fn a_file_of_a_version_that_cannot_be_read_is_a_bad_file_and_not_an_invalid_one(
         assert!(!said.contains("not a"), "{said}");
     }
 }
+
+#[test]
+fn replay_goes_by_the_folder_that_knows_most_wherever_it_stands() {
+    let bench = saved_by("saved-by-5b4cea25/removal");
+    let removed = "data-of-the-removed-seat";
+    assert_eq!(bench.ok(&format!("replay {removed} data")), bench.ok("replay data"));
+
+    // A player who went before the first ruling after the start.
+    fs::create_dir(bench.path("early")).unwrap();
+    let mut rulings: serde_json::Value =
+        serde_json::from_str(&bench.read(&format!("{removed}/rulings.json"))).unwrap();
+    rulings["log"].as_array_mut().unwrap().truncate(1);
+    bench.write("early/rulings.json", &rulings.to_string());
+    let inputs = bench.read(&format!("{removed}/inputs.replay"));
+    bench.write("early/inputs.replay", &String::from_iter(inputs.split_inclusive('\n').take(20)));
+    let replay = |paths: &str| bench.ok(&format!("replay {paths} --roster roster.json"));
+    assert_eq!(replay(&format!("early {removed}")), replay(removed));
+
+    // The rest of the race, with none of the rulings that it needs.
+    bench.write("later.replay", &bench.read("data/inputs.replay"));
+    assert_eq!(replay("early later.replay"), replay("early"));
+}

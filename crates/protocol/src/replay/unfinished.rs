@@ -5,8 +5,11 @@ use super::merged::MergedCells;
 use super::{InvalidReplay, Replay};
 use crate::base::game::saved;
 use crate::protocol::log::{Entry, Log};
+use crate::protocol::run::Claim;
 use crate::protocol::version::{OtherProtocol, Reader};
-use crate::{Change, Frame, Game, Hash, Input, InvalidResult, PROTOCOL_VERSION, Roster, Seat, Why};
+use crate::{
+    Change, Frame, Game, Hash, Input, InvalidResult, PROTOCOL_VERSION, PerSeat, Roster, Seat, Why,
+};
 
 /// The rulings of a race so far, each with its quorum's signatures. They say which process signs for each seat.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -36,7 +39,9 @@ impl Rulings {
         self.log.len()
     }
 
-    /// Verifies them and every input in `files`, and runs the race as [`Replayed::check`](crate::Replayed::check) does.
+    /// Verifies them and the inputs in `files`, and runs the race as [`Replayed::check`](crate::Replayed::check) does.
+    ///
+    /// The first file is that of the player who saved these rulings. The others only fill its gaps, since what came later may need a later ruling.
     pub fn run<G: Game>(
         &self,
         roster: &Roster,
@@ -53,9 +58,16 @@ impl Rulings {
             Log::follow(protocol, &self.log, roster).map_err(InvalidResult::UnprovedRuling)?;
         let conditions = conditions(files, &log)?;
         // Another process may have gone on with the replay, past an admission that these lack. Nothing here can check its inputs.
+        let is_admitted = |it: &Claim| log.lineup().term(it.seat(), it.term()).is_some();
+        let mut seen = PerSeat::<Option<Frame>>::default();
+        for claim in
+            files.iter().take(1).flat_map(|it| &it.live.claims).filter(|it| is_admitted(it))
+        {
+            seen[claim.seat()] = seen[claim.seat()].max(Some(claim.last()));
+        }
         let mut files = files.to_vec();
         for file in &mut files {
-            file.live.claims.retain(|it| log.lineup().term(it.seat(), it.term()).is_some());
+            file.live.claims.retain(|it| is_admitted(it) && Some(it.last()) <= seen[it.seat()]);
         }
         let merged = MergedCells::merge(&files, log.lineup(), &context)?;
         let play = |last| merged.play(roster.seats(), conditions.roll_rules(), last);
