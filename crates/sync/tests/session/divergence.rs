@@ -1,8 +1,10 @@
 //! After a divergence the game gets both states.
 
-use skidline_sync::{Config, Divergence, Event, Frame, Game, Hash};
+use skidline_sync::{Config, Divergence, Event, Frame, Game, Hash, Obstacle};
 
+use crate::SECOND;
 use crate::table::Table;
+use crate::tally::Tally;
 
 /// A race in which seat 0 alone gets frame 170 wrong, `times` times over.
 fn glitched(padding: usize, times: u32) -> (Table, Divergence) {
@@ -63,4 +65,22 @@ fn only_the_pieces_that_a_glitch_has_spoiled_are_fetched() {
     table.peers[0].session.game_mut().glitch = Some((Frame(170), u32::MAX));
     table.finish(0..4);
     assert_eq!(table.statement(0..4).removed, []);
+}
+
+#[test]
+fn both_sides_of_a_split_duel_keep_their_state_when_they_leave() {
+    for later in [0, 1, 3] {
+        let mut table = Table::of(2, |index| {
+            let glitch = (index == 0).then_some((Frame(130), u32::MAX));
+            (Config::default(), Tally { seats: 2, glitch, overtime: 600, ..Tally::default() })
+        });
+        let is_split = |it: &_| matches!(it, Event::Blocked(Some(Obstacle::Diverged { .. })));
+        table.run_until(|table| (0..2).all(|at| table.game(at).events.iter().any(is_split)));
+        table.peers[0].session.leave();
+        table.run_for(later * SECOND);
+        table.peers[1].session.leave();
+        table.run_until(|table| table.peers.iter().all(|it| it.session.node().ending().is_some()));
+        let [first, second] = [0, 1].map(|at| table.peers[at].session.node().last_divergence());
+        assert_ne!(first.unwrap().own, second.unwrap().own, "{later} s apart");
+    }
 }
