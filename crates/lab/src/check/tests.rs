@@ -1241,7 +1241,7 @@ fn promise_3_a_liar_that_is_out_on_a_slow_line_may_not_equivocate() {
         Fixture::new(&format!("{delay}\n{}", lie("equivocate", 7.0)), &[(7, 306, Some(700))])
     };
     breaks(race(5.5), "equivocated by this frame, yet the race is not void");
-    assert_eq!(race(2.5).known(), ["W27"], "newer inputs overtake it");
+    breaks(race(2.5), "equivocated by this frame, yet the race is not void");
 }
 
 /// Seat 3 was cut off from the start, for all that the checker can tell. But its inputs counted until the race stood still.

@@ -126,8 +126,6 @@ known! {
         "thin-far-uplinks" => Checked;
     a_quorum_that_is_linked_through_a_full_uplink_gets_a_result, "known issue R10":
         "quorum-behind-a-full-relay" => ResultFor(&[0]);
-    a_fork_in_datagrams_that_are_too_old_to_read_voids_the_race, "known issue W27":
-        "fork-that-is-overtaken" => VoidIfForked(3);
     a_rival_makes_no_screen_skip_with_a_short_input_delay, "known issue W17":
         "duellist-bursts-and-a-short-delay" => AtMost(SkipPercent, 2.0);
     a_glitch_with_slow_physics_among_three_is_repaired_within_a_second, "known issue W24":

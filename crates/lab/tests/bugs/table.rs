@@ -255,6 +255,7 @@ pub const ROWS: &[Row] = &[
     row("W27", "fork-that-comes-too-late-to-be-kept", &[Void]),
     row("W27", "fork-shown-to-one-who-is-out", &[VoidIfForked(7)]),
     row("W27", "fork-that-is-never-the-newest", &[VoidIfForked(3)]),
+    row("W27", "fork-that-is-overtaken", &[VoidIfForked(3)]),
     row("W27", "fork-that-is-overtaken-at-once", &[VoidIfForked(3)]),
     row("W620", "a-quitter-is-resumed-in-the-last-frame", &[Last(0)]),
     row("W621", "the-only-witness-crashes", &[Void]),

@@ -1,6 +1,7 @@
 //! One term's stream: the cells held so far, and the signed originals that prove them.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use crate::Frame;
 use crate::protocol::FIRST_FRAME;
@@ -29,7 +30,7 @@ pub struct Stream {
     changes: VecDeque<(Frame, Option<Cell>)>,
     recent: Recent,
     /// In the order they extended the stream, and so of their last frames.
-    claims: VecDeque<Claim>,
+    claims: VecDeque<Arc<Claim>>,
 }
 
 /// What nearly every lookup needs to know of the changes. After a sleep, each line of memory is a wait.
@@ -113,6 +114,11 @@ impl Stream {
     /// The claim that gave `frame` its cell, which is the first to reach it. Later ones may not be searched:
     /// a liar can sign thousands (*Cheap*).
     pub fn source(&self, frame: Frame) -> Option<&Claim> {
+        self.shared_source(frame).map(Arc::as_ref)
+    }
+
+    /// The same, for whoever must keep it after this stream has forgotten it.
+    pub fn shared_source(&self, frame: Frame) -> Option<&Arc<Claim>> {
         let claim = self.claims.get(self.claims.partition_point(|it| it.last() < frame))?;
         Some(claim).filter(|it| it.cell(frame).is_some_and(|cell| self.cell(frame) == Some(&cell)))
     }
@@ -120,14 +126,15 @@ impl Stream {
     /// Takes in a claim that [`fit`](Self::fit)s and holds.
     pub fn extend(&mut self, claim: Claim) {
         self.claims.pop_back_if(|newest| newest.run == claim.run);
-        self.claims.push_back(claim);
+        self.claims.push_back(Arc::new(claim));
         self.follow_newest();
     }
 
     /// Takes in a link, if it belongs to the newest claim's chain and adds to it.
     pub fn prolong(&mut self, frame: Frame, link: ChainLink) -> bool {
         let goes_on = self.signed() == self.held && self.cell(self.held).is_some();
-        let good = self.claims.back_mut().is_some_and(|newest| newest.prolong(frame, link));
+        let newest = self.claims.back_mut().map(Arc::make_mut);
+        let good = newest.is_some_and(|newest| newest.prolong(frame, link));
         if good && goes_on {
             self.held = frame;
         } else {
@@ -137,7 +144,7 @@ impl Stream {
     }
 
     pub fn newest(&self) -> Option<&Claim> {
-        self.claims.back()
+        self.claims.back().map(Arc::as_ref)
     }
 
     fn follow_newest(&mut self) {
@@ -161,7 +168,8 @@ impl Stream {
             true => self.claims.len(),
             false => self.claims.partition_point(|claim| claim.last() < furthest) + 1,
         };
-        let reaching = self.claims.range(..end).rev().take_while(|claim| claim.last() >= frame);
+        let earlier = self.claims.range(..end).rev().map(Arc::as_ref);
+        let reaching = earlier.take_while(|claim| claim.last() >= frame);
         reaching.clone().find(|claim| claim.first() <= frame).or_else(|| reaching.last())
     }
 

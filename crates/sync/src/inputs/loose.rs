@@ -24,8 +24,6 @@ const BATCH: usize = 30;
 const SPACING: usize = 3;
 /// The most sheets of one peer's that wait to be read.
 const MOST_UNREAD: usize = 8;
-/// For so many frames a claim is kept here though its stream has it too, since that may skip it.
-const COPIES_KEPT: i32 = INPUTS_KEPT / 3;
 
 type Place = (Seat, Term, Frame);
 
@@ -39,7 +37,7 @@ struct Due {
 
 #[derive(Debug, Default)]
 pub struct Loose {
-    /// For each cell, the checked claim that it came in.
+    /// For each cell, the checked claim that it came in. One that a stream has too is shared with it.
     claims: BTreeMap<Place, Arc<Claim>>,
     /// Those that came since the last batch, and in the one before.
     news: [BTreeSet<Place>; 2],
@@ -64,8 +62,7 @@ impl Loose {
     }
 
     /// Takes a checked claim.
-    pub fn handle_claim(&mut self, claim: Claim) {
-        let claim = Arc::new(claim);
+    pub fn handle_claim(&mut self, claim: &Arc<Claim>) {
         for frame in (claim.first().0..=claim.last().0).map(Frame) {
             self.claims.entry((claim.seat(), claim.term(), frame)).or_insert_with_key(|&place| {
                 self.news[0].insert(place);
@@ -84,12 +81,7 @@ impl Loose {
         others.iter().for_each(|seat| self.sweep(seat, history, streams));
         if beat.turn(BATCH, 1) == 0 {
             let oldest = history.frame() - INPUTS_KEPT;
-            let unsent = self.due.iter().filter(|it| !it.to.is_empty());
-            let shown = unsent.fold(history.frame() - COPIES_KEPT, |at, it| at.min(it.first.2));
-            let is_in_stream = |(seat, term, frame): Place| {
-                streams.get(seat, term).is_some_and(|it| it.source(frame).is_some())
-            };
-            self.claims.retain(|&it, _| it.2 >= oldest && (it.2 >= shown || !is_in_stream(it)));
+            self.claims.retain(|place, _| place.2 >= oldest);
             self.begin_batch(others);
             self.due.retain(|it| it.first.2 >= oldest);
         }
@@ -128,9 +120,9 @@ impl Loose {
         for frame in ((swept + 1).0..=last.0).map(Frame) {
             if history.at(frame).is_some_and(|roll| roll.last_counted(seat).0 < frame)
                 && !self.has((seat, term, frame))
-                && let Some(claim) = stream.source(frame)
+                && let Some(claim) = stream.shared_source(frame)
             {
-                self.handle_claim(claim.clone());
+                self.handle_claim(claim);
             }
         }
     }
