@@ -5,7 +5,7 @@
 //! runs of a large one. Both take it that the log is agreed, which is what a [`check::Vote`] checks.
 //! A fourth, [`check::turn`], covers every order of one peer's halts. [`check::release`] samples when frames go to the
 //! game, by a [`check::Design`]: today's, or one with rules that the library has yet to get.
-//! [`check::leave`] covers when leavers may go.
+//! [`check::leave`] covers when leavers may go, and [`check::fork`] how two cells that no digest has come together.
 //!
 //! The rest have clocks, and a [`check::Field`] with any minority of liars. [`check::agree`] and
 //! [`check::decide`] sample one ruling, and [`check::race`] a stretch of a race.
@@ -18,7 +18,7 @@ pub mod check;
 mod code {
     pub use skidline_sync::wire::{
         Accord, Agreement, Ballot, Checkpoints, Complaint, Echoes, Evidence, Halt, Halts, History,
-        Line, Observation, Opinion, Progress, Roll, Rules, SeatState, Witness,
+        Holdings, Line, Loose, Observation, Opinion, Progress, Roll, Rules, SeatState, Witness,
     };
 
     /// Whether to keep a rule of the node's, which the models copy, or to be the mutant without it.

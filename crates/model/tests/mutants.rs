@@ -17,6 +17,7 @@ mod code {
     include!(concat!(env!("OUT_DIR"), "/code.rs"));
     pub use self::roll::{Roll, Rules, SeatState, history::History, verdict::*};
     pub use self::{accord::Accord, agreement::*, checkpoints::*, halts::*, line::*, witness::*};
+    pub use self::{forks::Holdings, loose::Loose};
 
     pub fn keeps(mutant: &str) -> bool {
         !crate::is(mutant)
@@ -290,6 +291,16 @@ fn complaining_of_every_silent_seat_keeps_no_claim() {
 mutants! {
     roll_alone_counts breaks LeavesKeepAQuorum in leaves;
     leavers_count_on_leavers breaks LeavesKeepAQuorum in leaves;
+}
+
+mutants! {
+    one_sheet_is_enough breaks LooseForksAreFound in |_| check::fork();
+    loose_cells_kept_for_less breaks LooseForksAreFound in |_| check::fork();
+    the_streams_copy_will_do breaks LooseForksAreFound in |_| check::fork();
+    only_a_stream_answers breaks LooseForksAreFound in |_| check::fork();
+    late_claims_unread breaks LooseForksAreFound in |_| check::fork();
+    nothing_recalled breaks LooseForksAreFound in |_| check::fork();
+    any_claim_contradicts breaks NobodyIsFramed in |_| check::fork();
 }
 
 fn leaves(_: Claim) -> Findings {

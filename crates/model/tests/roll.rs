@@ -1,7 +1,7 @@
 //! The small cases of the roll. `long.rs` has the larger ones.
 
 use skidline_model::check::Sight::*;
-use skidline_model::check::{Case, leave, out_at_the_finish, search, turn, walk};
+use skidline_model::check::{Case, fork, leave, out_at_the_finish, search, turn, walk};
 
 #[test]
 fn a_late_input_has_one_fate_whatever_the_liar_says() {
@@ -69,4 +69,9 @@ fn liars_neither_keep_a_quitter_nor_remove_a_seat_that_stays() {
 #[test]
 fn leavers_take_no_quorum_with_them() {
     leave(12).assert_sound(&[Removal, Strike]);
+}
+
+#[test]
+fn two_cells_that_did_not_count_make_a_proof_and_one_cell_makes_none() {
+    fork().assert_sound(&[Proof]);
 }

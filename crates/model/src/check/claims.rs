@@ -52,6 +52,10 @@ pub enum Claim {
     LeavesKeepAQuorum,
     /// Every leaver goes, if those who stay are a quorum without the leavers.
     SpareLeaversGo,
+    /// If two honest members have taken in different cells for a frame in which neither counted, one comes to hold a proof.
+    LooseForksAreFound,
+    /// Claims that give every frame the same cell make no proof.
+    NobodyIsFramed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -86,6 +90,8 @@ pub enum Sight {
     Debt,
     /// A declared delay brings a deadline forward.
     ShorterDeadline,
+    /// A sheet is answered, and the answer makes a proof.
+    Proof,
 }
 
 impl World {
