@@ -10,6 +10,7 @@ The ranking went by the log's removals, which were never held against the roll. 
 
 ## Fix
 Every recorded change must be one that the roll makes, and the charges must be the roll's (`replay/check.rs`). A void's standings and charges are confirmed if the undisputed inputs reach their frame, and otherwise `replay` says that they are not.
+From version 5 on, a void's teams must be those of the game's starting state. They were held against the game only at a finish, which a void lacks.
 
 A void's removals were left out at first, on the assumption that nothing can be checked without an agreed last frame. But the standings sign a state, and the roll can be played as far as the inputs go.
 So a removal is confirmed if the roll makes that very decision within the undisputed inputs. It is treated as wrong standings are if an input of that seat counted after it, by the standings' frame.
@@ -25,6 +26,7 @@ No new version mends it. A quorum needs no forgery: it can strike the victim and
 
 ## Tests
 The tests of `crates/lab/tests/holes.rs` that begin with `a_replay`. `a_replay_does_not_confirm_a_void_with_a_removal_that_its_marks_deny` failed before. Two more show a true removal confirmed, and the first two dodges named.
+`a_void_is_not_confirmed_if_its_quorum_signed_other_teams_than_the_games` is in `saved_replays.rs`.
 Of 480 simulated races with a fork and a seat that was killed, quit or was cut off, 340 were void with a removal. Each of the 1,596 files of a seat with that result confirmed it alone.
 
 ## Cost

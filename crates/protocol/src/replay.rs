@@ -154,11 +154,12 @@ impl<H, C> Default for Lines<H, C> {
 
 impl<H: DeserializeOwned, C: DeserializeOwned> Lines<H, C> {
     fn parse(file: &[u8]) -> Result<Self, Problem> {
-        let (mut lines, mut torn) = (Lines::default(), None);
+        let (mut lines, mut torn, mut has_gap) = (Lines::default(), None, false);
         for (text, line) in file.split(|&byte| byte == b'\n').zip(1..) {
             let malformed = |problem: String| Problem::Line(line, problem);
             // A power cut can leave zeros in place of any blocks that were not synced. Those lines are a gap.
             let zeros = text.iter().position(|&byte| byte == 0);
+            has_gap |= zeros.is_some();
             match (serde_json::from_slice(&text[..zeros.unwrap_or(text.len())]), torn.take()) {
                 (_, earlier) if text.is_empty() => torn = earlier,
                 (Err(error), earlier) if error.is_eof() && zeros.is_some() => torn = earlier,
@@ -168,7 +169,7 @@ impl<H: DeserializeOwned, C: DeserializeOwned> Lines<H, C> {
                 }
                 (Err(error), _) => return Err(malformed(error.to_string())),
                 (Ok(_), Some(torn)) => return Err(torn),
-                (Ok(_), _) if lines.headers.is_empty() => {
+                (Ok(_), _) if lines.headers.is_empty() && !has_gap => {
                     return Err(malformed("it does not say which race it is of".into()));
                 }
                 (Ok(Line::Claim(claim)), None) => lines.claims.push(claim),
@@ -182,7 +183,7 @@ impl<H: DeserializeOwned, C: DeserializeOwned> Lines<H, C> {
 /// A replay file, read but not yet believed: see [`Replayed::check`].
 #[derive(Clone, Debug, Default)]
 pub struct Replay {
-    /// A file is of one version, so one of these is empty.
+    /// A file is of one version, so one of these is empty, unless it has lost the line that says which.
     live: Lines,
     old: Lines<frozen::replay::Header, frozen::run::Claim>,
 }
@@ -212,8 +213,15 @@ impl Replay {
     /// several in turn, in any [readable](crate::READABLE_PROTOCOLS) version. The last line of each may be torn.
     pub fn parse(file: &[u8]) -> Result<Replay, MalformedReplay> {
         let read = |reader| match reader {
-            Reader::Live(_) => Ok(Replay { live: Lines::parse(file)?, ..Replay::default() }),
-            Reader::Frozen(_) => Ok(Replay { old: Lines::parse(file)?, ..Replay::default() }),
+            Some(Reader::Live(_)) => Ok(Replay { live: Lines::parse(file)?, ..Replay::default() }),
+            Some(Reader::Frozen(_)) => Ok(Replay { old: Lines::parse(file)?, ..Replay::default() }),
+            // The result that it is held against will say. Its claims are checked as any are.
+            None => match (Lines::parse(file), Lines::parse(file)) {
+                (Err(problem), Err(_)) => Err(problem),
+                (live, old) => {
+                    Ok(Replay { live: live.unwrap_or_default(), old: old.unwrap_or_default() })
+                }
+            },
         };
         reader(file).map_err(Problem::Version).and_then(read).map_err(MalformedReplay)
     }
@@ -228,16 +236,21 @@ impl Replay {
 
     /// Whether both begin in the same race, so that one may be appended to the other.
     pub fn is_same_race(&self, other: &Replay) -> bool {
-        self.live.headers.first() == other.live.headers.first()
+        !(self.live.headers.is_empty() && self.old.headers.is_empty())
+            && self.live.headers.first() == other.live.headers.first()
             && self.old.headers.first() == other.old.headers.first()
     }
 }
 
-/// The reader for the version that the file's first whole line names.
-fn reader(file: &[u8]) -> Result<Reader, UnreadableVersion> {
+/// The reader for the version that the file's first header names. None if zeros may have taken its only one.
+fn reader(file: &[u8]) -> Result<Option<Reader>, UnreadableVersion> {
     let lines = file.split(|&byte| byte == b'\n');
     let mut lines = lines.filter_map(|line| serde_json::from_slice::<Value>(line).ok());
-    let header = lines.next().unwrap_or_default();
+    let header = match file.contains(&0) {
+        true => lines.find(|it| it.get("race").is_some()),
+        false => Some(lines.next().unwrap_or_default()),
+    };
+    let Some(header) = header else { return Ok(None) };
     let protocol = header.pointer("/race/conditions/protocol");
     match Reader::of(protocol.and_then(|it| u32::deserialize(it).ok()))? {
         Reader::Frozen(Version::V3)
@@ -247,6 +260,6 @@ fn reader(file: &[u8]) -> Result<Reader, UnreadableVersion> {
         {
             Err(UnreadableVersion { protocol: None })
         }
-        reader => Ok(reader),
+        reader => Ok(Some(reader)),
     }
 }

@@ -101,6 +101,10 @@ impl<G: Game> Replayed<G> {
         });
         let Played { inputs, roll, decisions } = counted.map_or_else(|| play(&merged, last), Ok)?;
         let (game, mut state) = conditions.game(make_game).ok_or(InvalidReplay::OtherGame)?;
+        // A void has no finish at which they could be asked for.
+        if last.is_none() && game.details(&state).teams != statement.teams {
+            return Err(InvalidReplay::OtherEnd { frame: Frame::START, what: "list of teams" });
+        }
         let (last, seats) = (Frame(inputs.len() as i32 - 1), roster.seats().len());
         let (changes, unconfirmed_removals) = (changes(&log), Seats::NONE);
         let mut race =
