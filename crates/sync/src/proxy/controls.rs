@@ -1,6 +1,6 @@
 //! The player's controls, from when the game reads them until they are signed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use crate::Time;
 use crate::base::time::FRAME;
@@ -21,6 +21,8 @@ pub struct Controls {
     /// When the newest reading was made, as a frame was last signed.
     taken: Time,
     room: usize,
+    /// For each button, the presses that the queue had no room for. They are signed as taps, once it is at rest.
+    owed: BTreeMap<u64, u32>,
 }
 
 impl Controls {
@@ -31,6 +33,7 @@ impl Controls {
             waiting: VecDeque::new(),
             taken: Time(0),
             room: 0,
+            owed: BTreeMap::new(),
         }
     }
 
@@ -44,14 +47,16 @@ impl Controls {
             if flicked != 0 && self.waiting.len() + 1 < self.room {
                 self.waiting.push_back(last);
             } else {
-                self.move_up(flicked, last.bits);
+                let busy = self.busy();
+                self.owe(flicked & busy);
+                self.move_up(flicked & !busy, last.bits);
             }
         }
         self.waiting.push_back(reading);
     }
 
     /// Has these `buttons` end the queue as they are in `bits`. Each one's changes move up a frame, as far back as one in
-    /// which it had none. So a button loses a press only if it fills the whole queue by itself.
+    /// which it had none.
     fn move_up(&mut self, mut buttons: u64, mut bits: u64) {
         for at in (0..self.waiting.len()).rev() {
             let before = at.checked_sub(1).map_or(self.signed, |it| self.waiting[it]).bits;
@@ -61,9 +66,40 @@ impl Controls {
         }
     }
 
+    /// The buttons that change in every frame of the queue.
+    fn busy(&self) -> u64 {
+        let before = std::iter::once(&self.signed).chain(&self.waiting);
+        before
+            .zip(&self.waiting)
+            .fold(self.buttons, |all, (one, next)| all & (one.bits ^ next.bits))
+    }
+
+    fn owe(&mut self, buttons: u64) {
+        let each = (0..u64::BITS).map(|bit| buttons & 1 << bit).filter(|&it| it != 0);
+        each.for_each(|button| *self.owed.entry(button).or_default() += 1);
+    }
+
+    /// Takes one press off what each of these `buttons` is owed, and gives those that were owed any.
+    fn pay(&mut self, buttons: u64) -> u64 {
+        let mut paid = 0;
+        self.owed.retain(|&button, presses| {
+            paid |= button & buttons;
+            *presses -= u32::from(button & buttons != 0);
+            *presses > 0
+        });
+        paid
+    }
+
     /// The controls for the next frame.
     pub fn take(&mut self) -> Reading {
-        let next = self.waiting.pop_front().unwrap_or(self.signed);
+        let mut next = self.waiting.pop_front().unwrap_or(self.signed);
+        // A tap needs the button up before and after, and must put off no newer change of it.
+        let down = self.waiting.iter().fold(self.signed.bits | next.bits, |all, it| all | it.bits);
+        let taps = self.pay(!down);
+        if taps != 0 && self.waiting.is_empty() {
+            self.waiting.push_back(next);
+        }
+        next.bits |= taps;
         let newest = self.waiting.back().unwrap_or(&next);
         self.signed =
             Reading { bits: next.bits & self.buttons | newest.bits & !self.buttons, ..next };
@@ -82,6 +118,7 @@ impl Controls {
     /// Keeps only the newest reading, while the controls don't count.
     pub fn forget_presses(&mut self) {
         self.waiting.drain(..self.waiting.len().saturating_sub(1));
+        self.owed.clear();
     }
 }
 

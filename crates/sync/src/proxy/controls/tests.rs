@@ -65,9 +65,37 @@ fn a_button_that_changes_faster_than_the_frames_costs_the_others_no_press() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W208")]
 fn a_button_that_is_faster_than_the_frames_loses_no_press_of_its_own() {
     let frames: [&[u64]; 120] = std::array::from_fn(|at| if at < 60 { &[1, 0][..] } else { &[] });
     let releases = signed(frames).windows(2).filter(|it| it == &[1, 0]).count();
-    assert_eq!(releases, 60, "known issue W208");
+    assert_eq!(releases, 60);
+}
+
+#[test]
+fn presses_that_come_late_are_all_signed_and_break_no_hold() {
+    for seed in 0..50 {
+        let mut dice = crate::fixture::Dice(seed);
+        let (mut controls, mut bits) = (Controls::new(0x3), 0);
+        let (mut read, mut signed) = (vec![0], vec![0]);
+        for frame in 0..2_000 {
+            // Bursts and lulls. Then both buttons are held for 200 frames, and let go.
+            let changes = if frame < 400 && frame % 40 < 20 { dice.below(6) } else { 0 };
+            let steady = [(400, 3), (600, 0)].into_iter().find(|it| it.0 == frame);
+            let flips = Vec::from_iter((0..changes).map(|_| 1 + dice.below(3) as u64));
+            for flip in flips.into_iter().chain([steady.map_or(0, |it| it.1 ^ bits)]) {
+                bits ^= flip;
+                read.push(bits);
+                controls.read(Reading { bits, at: Time(0) + FRAME * frame });
+            }
+            // A stall.
+            if !(100..200).contains(&frame) {
+                signed.push(controls.take().bits);
+                assert!(!(440..600).contains(&frame) || signed.last() == Some(&3));
+            }
+        }
+        let presses = |all: &[u64]| {
+            [1, 2].map(|bit| all.windows(2).filter(|it| !it[0] & it[1] & bit != 0).count())
+        };
+        assert_eq!((presses(&signed), signed.last()), (presses(&read), Some(&0)));
+    }
 }
