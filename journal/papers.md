@@ -32,4 +32,7 @@ So the process keeps them, by folder and race, as it does its first lives. They 
 
 ## A move that comes too late
 To look again after a move, and move the file back, has a window of its own. To move into a folder that is then renamed would take a live race's home from under it.
-So a file is moved to `earlier-N/moving/../NAME`, and the next owner removes the empty `moving`. The system then refuses the late move. Windows drops the `..` without looking, so it gains only the mark of an unfinished takeover.
+So a mover makes an empty folder `door-ID/`, and names its files as `door-ID/../NAME`. Whoever takes the folder removes every other door, and the system then refuses the late move. Windows drops the `..` without looking, so there that stops nobody.
+
+The first doors lay in `earlier-N/`, and also marked where a takeover was moving to. So to shut one late lost that mark, and a late label was not fenced at all. Door and mark are now apart, and both the label and the shutting go through the door.
+That makes a lock which anyone can take from a process that is stopped. Two live takers can take it from each other, so the loser waits, twice as long each time.

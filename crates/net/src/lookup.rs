@@ -6,6 +6,8 @@ use std::{fs, io};
 /// The `answer` to a call that reads `path`, with `None` if the disk says that there is no such thing.
 pub fn if_there<T>(path: &Path, answer: io::Result<T>) -> io::Result<Option<T>> {
     use io::ErrorKind::{NotADirectory, NotFound};
+    #[cfg(all(test, target_os = "linux"))]
+    crate::tenancy::interleavings::after_a_look();
     match answer {
         // What a link names may be on a disk that is not mounted.
         Err(error) if error.kind() == NotFound && path.is_symlink() => {

@@ -5,13 +5,14 @@
 //! any process may be stopped for good at any moment. Instead there are three rules.
 //!
 //! - A file is replaced only by a newer copy of itself, from the same seat. Anything else is moved to a new `earlier-N/`.
-//! - A writer makes its partial file, and then checks that the folder is still its own. Whoever changes
+//! - A writer makes its partial file, and then checks that the folder is still its own. Whoever moves
 //!   `race.json` then removes the partial files. So a late rename fails, and is tried again.
 //!   A partial file that is a whole paper is copied first, since its writer may be dead.
-//! - A mover opens a [`Door`], and then checks that the file is still one to move. Whoever writes `race.json`
-//!   then shuts the doors. So a late move fails too.
+//! - A mover opens a [`Door`], and then checks that the file is still one to move. A [`takeover`]
+//!   shuts the doors. So a late move fails too.
 
 mod door;
+mod takeover;
 
 use std::ffi::OsStr;
 use std::fs::{self, File, TryLockError};
@@ -66,15 +67,7 @@ impl Tenancy {
         if owner.as_ref() != Some(&own)
             && (!*has_had_it || owner.is_none() && self.earlier()?.is_none())
         {
-            self.clear(owner)?;
-            // If it has an owner again, that came while this process was stopped, and so later.
-            owner = self.folder.owner()?;
-            if owner.is_none() {
-                claim(self.folder.clone(), &self.roster)?;
-                Door::all(&self.folder)?.into_iter().try_for_each(Door::shut)?;
-                self.remove_partials(None)?;
-                owner = Some(own.clone());
-            }
+            owner = Some(takeover::take(&self.folder, owner, &self.roster)?);
         }
         *has_had_it = true;
         if owner == Some(own) {
@@ -192,7 +185,7 @@ impl Tenancy {
                 true => path.with_added_extension("partial"),
                 false => own_partial(&path),
             };
-            self.rescue(&partial, None, says_more)?;
+            self.rescue(&partial, says_more)?;
             write_synced(&partial, bytes)?;
             // Another process of this race may have been stopped just before its rename. It must judge again.
             if is_there(&partial)? {
@@ -200,12 +193,13 @@ impl Tenancy {
                 let mut rivals =
                     rivals.filter(|it| *it != partial && it.file_prefix() == path.file_prefix());
                 rivals.try_for_each(|it| {
-                    self.rescue(&it, None, says_more)?;
+                    self.rescue(&it, says_more)?;
                     unless_gone(fs::remove_file(it))
                 })?;
             }
             match read_unless_empty(&path)?.map(|it| judge(&it)) {
                 Some(Found::Keep) => {
+                    self.still_has(home)?;
                     return unless_gone(fs::remove_file(partial)).and_then(|()| sync_found(&path));
                 }
                 Some(Found::MoveAside) => self.move_aside_from(home, &path)?,
@@ -233,72 +227,40 @@ impl Tenancy {
     }
 
     fn move_aside_from(&self, home: &DataFolder, file: &Path) -> io::Result<()> {
+        let door = Door::open(&self.folder)?;
         // If not, the file is a newcomer's, and in its place.
         self.still_has(home)?;
-        let door = Door::open(&self.folder)?;
-        let moved = self.still_has(home).and_then(|()| door.pass(file));
-        moved.and(door.shut())
+        let aside = make_earlier(&door.top)?;
+        door.pass(file, &aside)?;
+        sync_folder(aside.path())
     }
 
-    /// Moves whatever race is in the folder, which was seen to be `owner`'s, to an `earlier-N/`.
-    fn clear(&self, owner: Option<Owner>) -> io::Result<()> {
-        let label = self.folder.owner_path();
-        if is_plain_file(&label)? {
-            let door = Door::open(&self.folder)?;
-            if self.folder.owner()? != owner {
-                return door.shut();
-            }
-            unless_gone(door.pass(&label))?;
-        }
-        // If it has a label again, this process has been stopped, and the files are a later one's.
-        while !is_plain_file(&label)? {
-            let door = Door::of_the_takeover(&self.folder)?;
-            let Some(file) = files(&self.folder, is_of_a_race)?.pop() else {
-                self.remove_partials(door.as_ref().map(Door::leads_to))?;
-                // One of them may have been renamed just in time.
-                if files(&self.folder, is_of_a_race)?.is_empty() {
-                    return door.map_or(Ok(()), |it| sync_folder(it.leads_to().path()));
-                }
-                continue;
-            };
-            let door = door.map_or_else(|| Door::open(&self.folder), Ok)?;
-            if !is_plain_file(&label)? {
-                unless_gone(door.pass(&file))?;
-            }
-        }
-        Ok(())
+    /// The same as [`rescue`], to a new `earlier-N/`.
+    fn rescue(&self, partial: &Path, is_wanted: impl Fn(&[u8]) -> bool) -> io::Result<()> {
+        rescue(&self.folder, partial, || make_earlier(&self.folder), is_wanted)
     }
+}
 
-    /// Any paper among them goes to `aside`.
-    fn remove_partials(&self, aside: Option<&DataFolder>) -> io::Result<()> {
-        files(&self.folder, is_partial)?.iter().try_for_each(|it| {
-            self.rescue(it, aside, |_| true)?;
-            unless_gone(fs::remove_file(it))
-        })
+/// Copies a `partial` file that is a whole paper, and `is_wanted`, to `aside`, unless `top` has it somewhere.
+fn rescue(
+    top: &DataFolder,
+    partial: &Path,
+    aside: impl FnOnce() -> io::Result<DataFolder>,
+    is_wanted: impl Fn(&[u8]) -> bool,
+) -> io::Result<()> {
+    let Some(kind) = RaceFile::of(partial).filter(|it| it.is_paper()) else { return Ok(()) };
+    let is_whole = |it: &[u8]| serde_json::from_slice::<serde::de::IgnoredAny>(it).is_ok();
+    let Some(paper) = read_plain_file(partial)?.filter(|it| is_whole(it) && is_wanted(it)) else {
+        return Ok(());
+    };
+    let has_it = |it: &DataFolder| {
+        read_plain_file(&it.path_of(kind)).is_ok_and(|it| it.as_ref() == Some(&paper))
+    };
+    if top.with_earlier()?.iter().any(has_it) {
+        return Ok(());
     }
-
-    /// Copies a `partial` file that is a whole paper, and `is_wanted`, to `aside` or else to a new `earlier-N/`.
-    fn rescue(
-        &self,
-        partial: &Path,
-        aside: Option<&DataFolder>,
-        is_wanted: impl Fn(&[u8]) -> bool,
-    ) -> io::Result<()> {
-        let Some(kind) = RaceFile::of(partial).filter(|it| it.is_paper()) else { return Ok(()) };
-        let is_whole = |it: &[u8]| serde_json::from_slice::<serde::de::IgnoredAny>(it).is_ok();
-        let Some(paper) = read_plain_file(partial)?.filter(|it| is_whole(it) && is_wanted(it))
-        else {
-            return Ok(());
-        };
-        let has_it = |it: &DataFolder| {
-            read_plain_file(&it.path_of(kind)).is_ok_and(|it| it.as_ref() == Some(&paper))
-        };
-        if self.folder.with_earlier()?.iter().any(has_it) {
-            return Ok(());
-        }
-        let aside = aside.cloned().map_or_else(|| make_earlier(&self.folder), Ok)?;
-        write_durably(&aside.path().join(free_name(&aside, kind.name().as_ref())?), &paper)
-    }
+    let aside = aside()?;
+    write_durably(&aside.path().join(free_name(&aside, kind.name().as_ref())?), &paper)
 }
 
 fn locks_within(file: &File, patience: Duration) -> bool {
@@ -349,9 +311,14 @@ fn is_partial(path: &Path) -> bool {
 }
 
 fn claim(folder: DataFolder, roster: &Roster) -> io::Result<DataFolder> {
+    write_durably(&folder.owner_path(), &label(roster)?).map(|()| folder)
+}
+
+/// What `race.json` says.
+fn label(roster: &Roster) -> io::Result<Vec<u8>> {
     let mut json = serde_json::to_value(roster)?;
     json["tag"] = Owner::of(roster).tag.into();
-    write_durably(&folder.owner_path(), format!("{json}\n").as_bytes()).map(|()| folder)
+    Ok(format!("{json}\n").into())
 }
 
 /// `name`, or a longer one if its writer has put a later copy in `folder` already.
@@ -376,5 +343,7 @@ fn read_unless_empty(path: &Path) -> io::Result<Option<Vec<u8>>> {
     Ok(read_plain_file(path)?.filter(|it| !it.is_empty()))
 }
 
+#[cfg(all(test, target_os = "linux"))]
+pub(crate) mod interleavings;
 #[cfg(test)]
 mod tests;

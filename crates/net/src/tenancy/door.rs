@@ -1,55 +1,55 @@
-//! A way into an `earlier-N/` that another process can shut.
+//! A way into a data folder that another process can shut.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use super::{free_name, make_earlier, unless_gone};
+use super::{free_name, unless_gone};
 use crate::DataFolder;
-use crate::durable::sync_folder;
-use crate::lookup::is_there;
+use crate::lookup::{is_there, list_folder};
 
-/// The empty folder `earlier-N/moving/`. A file is moved to `earlier-N/moving/../NAME`, which the system
-/// refuses once that folder is gone. Windows takes out the `..` without looking, so there it stops nobody.
-///
-/// It also shows where a takeover that was cut short was moving to, so that the next can finish it.
-pub struct Door(DataFolder);
+const NAME: &str = "door-";
+
+/// An empty folder `door-ID/` in the data folder. The system refuses any path by `door-ID/../` once that is gone,
+/// so nothing is done through it after it is shut. Windows takes out the `..` without looking, so there it stops nobody.
+pub struct Door {
+    path: PathBuf,
+    /// The data folder, as it is reached through this door. Once that is shut, it seems empty.
+    pub top: DataFolder,
+}
 
 impl Door {
-    /// One into a new `earlier-N/`.
     pub fn open(top: &DataFolder) -> io::Result<Door> {
-        let door = Door(make_earlier(top)?);
-        fs::create_dir(door.path()).map(|()| door)
+        let path = top.path().join(format!("{NAME}{}", crate::fresh_life()));
+        fs::create_dir(&path)?;
+        Ok(Door { top: DataFolder::new(path.join("..")), path })
     }
 
-    /// Those that are open, the latest first. A folder that can't be looked into can't be moved into either.
-    pub fn all(top: &DataFolder) -> io::Result<Vec<Door>> {
-        let doors = top.with_earlier()?.into_iter().skip(1).map(Door);
-        Ok(doors.filter(|it| is_there(&it.path()).unwrap_or(false)).collect())
+    pub fn is_shut(&self) -> bool {
+        is_there(&self.path).is_ok_and(|it| !it)
     }
 
-    /// The one through which the last race's label went, or else any.
-    pub fn of_the_takeover(top: &DataFolder) -> io::Result<Option<Door>> {
-        let lacks_a_label = |it: &Door| !is_there(&it.0.owner_path()).unwrap_or(false);
-        Ok(Door::all(top)?.into_iter().min_by_key(lacks_a_label))
+    pub fn shut_all_others(&self) -> io::Result<()> {
+        let is_other = |it: &PathBuf| {
+            let name = it.file_name().filter(|&it| Some(it) != self.path.file_name());
+            name.and_then(|it| it.to_str()?.strip_prefix(NAME)?.parse::<skidline_sync::Life>().ok())
+                .is_some()
+        };
+        let mut others = list_folder(self.top.path())?.into_iter().filter(is_other);
+        others.try_for_each(|it| unless_gone(fs::remove_dir(it)))
     }
 
-    pub fn leads_to(&self) -> &DataFolder {
-        &self.0
+    /// Moves `file` into `folder`, which is one of [`top`](Self::top)'s. It is "not found" if someone else has, or if the door is shut.
+    pub fn pass(&self, file: &Path, folder: &DataFolder) -> io::Result<()> {
+        debug_assert!(folder.path().starts_with(&self.path));
+        fs::rename(
+            file,
+            folder.path().join(free_name(folder, file.file_name().unwrap_or_default())?),
+        )
     }
+}
 
-    /// Moves `file`. It is "not found" if someone else has, or if the door is shut.
-    pub fn pass(&self, file: &Path) -> io::Result<()> {
-        let name = free_name(&self.0, file.file_name().unwrap_or_default())?;
-        fs::rename(file, self.path().join("..").join(name))
-    }
-
-    /// What has gone through it then outlasts a power cut.
-    pub fn shut(self) -> io::Result<()> {
-        unless_gone(fs::remove_dir(self.path()))?;
-        sync_folder(self.0.path())
-    }
-
-    fn path(&self) -> PathBuf {
-        self.0.path().join("moving")
+impl Drop for Door {
+    fn drop(&mut self) {
+        let _or_by_the_next_takeover = fs::remove_dir(&self.path);
     }
 }

@@ -214,9 +214,11 @@ fn a_takeover_that_was_stopped_is_finished_by_the_next_and_moves_nothing_when_it
     let (folder, data) = (folder.path(), DataFolder::new(folder.path()));
     store(&process(folder, &roster("first")), "first");
     let stopped = Door::open(&data).unwrap();
-    stopped.pass(&data.owner_path()).unwrap();
+    let aside = make_earlier(&stopped.top).unwrap();
+    fs::create_dir(aside.path().join("moving")).unwrap();
+    stopped.pass(&data.owner_path(), &aside).unwrap();
     store(&process(folder, &roster("third")), "third");
-    assert!(stopped.pass(&data.result_path()).is_err());
+    assert!(stopped.pass(&data.result_path(), &aside).is_err());
     assert_eq!(
         ["earlier-1/result.json", "result.json"].map(|it| read(folder, it)),
         ["first", "third"]
