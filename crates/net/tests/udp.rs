@@ -180,3 +180,20 @@ fn no_other_seat_and_no_peer_of_another_race_answers_for_a_seat() {
         assert!(!is_aimed(claim, "ours", 0) && !is_aimed(claim, "another", 2));
     }
 }
+
+#[test]
+fn a_flood_of_probes_gets_few_answers_and_takes_none_of_a_rivals() {
+    let [stranger, rival] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let (mut racer, address) = udp(&[Route::Unknown, Route::Roaming(rival.local_addr().unwrap())]);
+    let (probe, began) = ([&b"\x7fprobe"[..], &[0; 26]].concat(), now());
+    for asker in std::iter::repeat_n(&stranger, 200).chain([&rival]) {
+        asker.send_to(&probe, address).unwrap();
+        take_probes(&mut racer);
+    }
+    let most = 13 + (now() - began).as_millis() as usize / 50;
+    rival.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    assert_eq!(rival.recv(&mut [0; 64]).unwrap(), probe.len());
+    stranger.set_nonblocking(true).unwrap();
+    let answers = std::iter::from_fn(|| stranger.recv(&mut [0; 64]).ok()).count();
+    assert!((1..=most).contains(&answers), "{answers} answers");
+}

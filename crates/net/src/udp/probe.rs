@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use skidline_sync::{Bytes, Seat, Time};
+use skidline_sync::{Bytes, PerSeat, Seat, Time};
 
 use crate::fresh_life;
 
@@ -15,6 +15,8 @@ use crate::fresh_life;
 const PAUSE: Duration = Duration::from_millis(50);
 /// So an answer has over 3 s to come.
 const MOST_ASKED: usize = 64;
+/// Each asker gets one answer in a [`PAUSE`], and this many at once: as many as a race can have rivals.
+const MOST_ANSWERS: u32 = skidline_sync::MAX_SEATS as u32;
 /// No datagram of a race begins so, since there is no such seat.
 const MAGIC: &[u8] = b"\x7fprobe";
 
@@ -64,6 +66,11 @@ impl Candidate {
         self.proved
     }
 
+    /// Whether it is waiting for an answer from `address`.
+    pub fn has_asked(&self, address: SocketAddr) -> bool {
+        self.asked.iter().any(|it| it.0 == address)
+    }
+
     /// The probe to send to `address`, if one is due.
     pub fn poll_probe(
         &mut self,
@@ -92,6 +99,26 @@ impl Candidate {
     /// Gives up an address that has answered.
     pub fn take_proved(&mut self) -> Option<SocketAddr> {
         self.proved.take()
+    }
+}
+
+/// Holds answers to a rate. Anyone can send probes, and must neither fill the uplink nor use up a rival's share.
+#[derive(Debug, Default)]
+pub struct Answers {
+    /// When the answers to each seat's addresses will have been paid for, and those to all other addresses.
+    seats: PerSeat<Time>,
+    strangers: Time,
+}
+
+impl Answers {
+    /// Counts an answer to `asker`, if it may have one.
+    pub fn allow(&mut self, asker: Option<Seat>, now: Time) -> bool {
+        let paid = asker.map_or(&mut self.strangers, |seat| &mut self.seats[seat]);
+        let is_allowed = *paid - now < PAUSE * MOST_ANSWERS;
+        if is_allowed {
+            *paid = now.max(*paid) + PAUSE;
+        }
+        is_allowed
     }
 }
 
