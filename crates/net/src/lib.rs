@@ -2,6 +2,7 @@
 #![deny(missing_docs)]
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod address_book;
 mod chore;
 mod clock;
 mod closing;
