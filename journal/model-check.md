@@ -21,7 +21,7 @@ Four have no clocks, so what they show holds on any network, against one liar.
 One more without clocks, **`release`**, has when a frame goes to the game, with restarts, removals, forks and any minority of liars. It runs today's rule and those that are to come,
 and [holders](holders.md#the-model) describes it and has its runs and mutants.
 
-**`fork`** runs the library's `Loose` and `Streams` for two witnesses of a seat that is out. It covers each way to come by a cell (in its stream, or 1 or 12 s late), a fetch or a crash soon or long after, and one loss.
+**`fork`** runs the library's `Loose` and `Streams` for two witnesses of a seat that is out. It covers each way to come by a cell (in its stream, or 1 or 12 s late), a fetch or a crash soon or long after, and the loss of what each sends first.
 Two cells must make a proof, and one cell in two claims none. It copies what a node does with a claim, and takes it that a crashed witness's stream had reached the replay.
 
 Three have clocks, and are sampled. A tick is Δ/3. Timely lines take from nothing to Δ, in any order, and the others any time at all.

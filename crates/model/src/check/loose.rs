@@ -1,7 +1,7 @@
 //! Two witnesses of a seat that is out, in every way that they can come by a cell of one frame and then lose it.
 //!
 //! Each has the library's `Streams` and `Loose`, over its `History`. What a node does with a claim is copied here.
-//! A sheet or an answer takes Δ, and the first of either may be lost.
+//! A sheet or an answer takes Δ, and the first that each witness sends may be lost.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -50,8 +50,8 @@ struct Witness {
 struct Plot {
     witnesses: [Witness; 2],
     is_fork: bool,
-    /// Whether the next part that is sent is lost.
-    loses: bool,
+    /// For each of them, whether the next part that it sends is lost.
+    loses: [bool; 2],
 }
 
 /// Everyone who races has signed every frame.
@@ -87,7 +87,7 @@ pub fn fork() -> Findings {
     let mut plots = Vec::from_iter(plots.map(|(&one, &other, is_fork, loses)| {
         // Their claims differ in length even where they agree.
         let witnesses = [Witness::new(one, 0, 8), Witness::new(other, is_fork.into(), 9)];
-        Plot { witnesses, is_fork, loses }
+        Plot { witnesses, is_fork, loses: [loses; 2] }
     }));
     let mut history = History::new(RULES, Roll::new(Seats::first(4), Seats::first(3)));
     let mut beat = Beat::default();
@@ -114,7 +114,7 @@ impl Plot {
     fn step(&mut self, (now, beat): (i32, Beat), history: &History) {
         for (me, other) in [(0, 1), (1, 0)] {
             let sent = self.witnesses[me].step(seat(other), (now, beat), history);
-            let sent = sent.into_iter().flatten().filter(|_| !std::mem::take(&mut self.loses));
+            let sent = sent.into_iter().flatten().filter(|_| !std::mem::take(&mut self.loses[me]));
             self.witnesses[other].mail.extend(sent.map(|part| (now + CROSSING, part)));
             // A signer may show its other claim to a witness too. That must frame nobody.
             if !self.is_fork && now == 13 * SECOND {
