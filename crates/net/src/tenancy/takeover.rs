@@ -11,7 +11,7 @@ use std::{fs, io};
 use skidline_sync::Roster;
 
 use super::door::Door;
-use super::{files, is_of_a_race, is_partial, label, make_earlier, rescue, unless_gone};
+use super::{files, is_gone, is_of_a_race, is_partial, label, make_earlier, rescue, unless_gone};
 use crate::DataFolder;
 use crate::data_folder::Owner;
 use crate::durable::{own_partial, sync_folder, sync_name, write_synced};
@@ -25,27 +25,49 @@ const TRIES: u32 = 14;
 /// Any other owner came while this process was stopped, and so later.
 pub fn take(top: &DataFolder, last: Option<Owner>, roster: &Roster) -> io::Result<Owner> {
     let partial = own_partial(&top.owner_path());
-    let taken = write_synced(&partial, &label(roster)?).and_then(|()| {
-        for nth in 0..TRIES {
-            if let Some(later) = top.owner()?.filter(|it| Some(it) != last.as_ref()) {
-                return Ok(later);
-            }
-            let door = Door::open(top)?;
-            match take_through(&door, &last, &partial) {
-                Ok(true) => return sync_name(&top.owner_path()).map(|()| Owner::of(roster)),
-                Ok(false) => {}
-                Err(_) if door.is_shut() => std::thread::sleep(GIVING_WAY * (1 << nth)),
-                Err(error) => return Err(error),
-            }
-        }
-        Err(io::Error::other("other processes keep taking the folder"))
-    });
+    let taken = keep_trying(top, &last, roster, &partial);
     let _unless_it_is_the_label = fs::remove_file(partial);
     taken
 }
 
+fn keep_trying(
+    top: &DataFolder,
+    last: &Option<Owner>,
+    roster: &Roster,
+    partial: &Path,
+) -> io::Result<Owner> {
+    // Only once the last race's files have gone, since no slow or full disk may leave its result in this one's place.
+    // And only once, or two takers on a slow disk would never cease to shut each other's doors.
+    let new_label = |aside: Option<&DataFolder>| {
+        if !is_there(partial)? {
+            aside.map_or(Ok(()), |it| sync_folder(it.path()))?;
+            write_synced(partial, &label(roster)?)?;
+        }
+        Ok(partial)
+    };
+    for nth in 0..TRIES {
+        if let Some(later) = top.owner()?.filter(|it| Some(it) != last.as_ref()) {
+            return Ok(later);
+        }
+        let door = Door::open(top)?;
+        match take_through(&door, last, new_label) {
+            Ok(true) => return sync_name(&top.owner_path()).map(|()| Owner::of(roster)),
+            Ok(false) => {}
+            Err(error) if is_gone(&error) && door.is_shut() => {
+                std::thread::sleep(GIVING_WAY * (1 << nth))
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Err(io::Error::other("other processes keep taking the folder"))
+}
+
 /// Says whether `new_label` is in place, or a later race's was found.
-fn take_through(door: &Door, last: &Option<Owner>, new_label: &Path) -> io::Result<bool> {
+fn take_through<'a>(
+    door: &Door,
+    last: &Option<Owner>,
+    new_label: impl FnOnce(Option<&DataFolder>) -> io::Result<&'a Path>,
+) -> io::Result<bool> {
     let top = &door.top;
     door.shut_all_others()?;
     if top.owner()?.is_some_and(|it| Some(&it) != last.as_ref()) {
@@ -69,8 +91,8 @@ fn take_through(door: &Door, last: &Option<Owner>, new_label: &Path) -> io::Resu
     for file in files(top, is_of_a_race)? {
         unless_gone(door.pass(&file, made(&mut aside, top)?))?;
     }
+    let new_label = new_label(aside.as_ref())?;
     if let Some(aside) = aside {
-        sync_folder(aside.path())?;
         fs::remove_dir(mark(&aside))?;
     }
     fs::rename(new_label, top.owner_path()).map(|()| true)
