@@ -91,8 +91,11 @@ fn two_takeovers_part_no_race_from_its_files_wherever_they_are_stopped() {
         assert_eq!(parted(&top, &races), None, "after {looks:?} looks, in the order {order:?}");
         were_stopped
     };
-    for second in (0..).take_while(|&it| run([it, usize::MAX], [1, 0])[0]) {
-        let both_ways = |&third: &usize| [[0, 1], [1, 0]].map(|it| run([second, third], it)[1]);
-        assert!((0..).take_while(|it| both_ways(it)[0]).count() > 0);
-    }
+    // Most of the time goes in waiting.
+    std::thread::scope(|scope| {
+        for second in (0..).take_while(|&it| run([it, usize::MAX], [1, 0])[0]) {
+            let both_ways = move |third| [[0, 1], [1, 0]].map(|it| run([second, third], it)[1]);
+            scope.spawn(move || assert!((0..).take_while(|&it| both_ways(it)[0]).count() > 0));
+        }
+    });
 }
