@@ -13,21 +13,6 @@ use skidline_sync::MAX_SEATS;
 
 use crate::race::Reproducer;
 
-/// Among twelve it shows a bug that is open.
-const THIN_LINES: &str = "a-fetch-of-forty-seconds";
-
-#[test]
-#[ignore = "takes minutes"]
-#[should_panic(expected = "known issue R707")]
-fn a_long_fetch_among_twelve_on_thin_lines_removes_nobody() {
-    let (plan, mut flaws) = (last_of_twelve(THIN_LINES).unwrap(), Vec::new());
-    let note = |_, report: &skidline_lab::report::Report| {
-        flaws.extend(report.verdict.violations.iter().map(ToString::to_string));
-    };
-    run_many(1, |_| plan.clone(), None, note).unwrap();
-    assert!(flaws.is_empty(), "known issue R707: {flaws:?}");
-}
-
 #[test]
 #[ignore = "takes minutes"]
 fn no_fixed_bug_is_back_with_the_faulty_seat_last_of_twelve() {
@@ -35,7 +20,6 @@ fn no_fixed_bug_is_back_with_the_faulty_seat_last_of_twelve() {
     // All the rows take half an hour of one core.
     let (mut bugs, is_asked) = (HashSet::new(), env::var("ONLY").is_ok());
     let rows = rows.filter(|row| bugs.insert(row.bug) || is_asked);
-    let rows = rows.filter(|row| row.race != THIN_LINES);
     let plans = Vec::from_iter(rows.filter_map(|row| last_of_twelve(row.race)));
     let mut flaws = String::new();
     let note = |_, report: &skidline_lab::report::Report| {
