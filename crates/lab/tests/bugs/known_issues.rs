@@ -38,9 +38,6 @@ macro_rules! known {
 }
 
 known! {
-    #[ignore = "takes many seconds"]
-    a_seat_is_not_put_out_between_its_stalls, "known issue R8":
-        "a-restart-behind-a-long-log" => Checked;
     a_date_that_is_set_beside_a_death_costs_no_result, "known issue R423":
         "a-death-and-a-date-that-is-set" => ResultFor(&[1]);
     a_quitter_among_few_is_last_though_a_liar_calls_it_heard, "known issue W46":
@@ -166,6 +163,7 @@ fn the_checker_names_the_known_issues_that_it_lets_pass() {
         ("X7", "crash-in-a-longer-standstill"),
         ("X8", "window-stops-in-a-standstill"),
         ("W24", "glitch-and-a-liar-in-a-duel"),
+        ("L21", "a-liar-calls-standings-unfair"),
         ("W313", "a-repeating-glitch-in-a-big-state"),
     ];
     for (bug, race) in races {

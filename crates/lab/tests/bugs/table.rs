@@ -54,8 +54,7 @@ pub const ROWS: &[Row] = &[
     row("R80", "a-sleeper-of-eight-quits", &[ResultFor(&[5])]),
     row("R81", "a-fetch-of-forty-seconds", &[Races(2, 15)]),
     row("R81", "a-fetch-of-over-a-minute", &[Races(2, 15)]).slow(4),
-    // The checker's demands of this race are a known issue, R8.
-    row("R422", "a-restart-behind-a-long-log", &[BackWithin(1, 420)]).slow(2).unchecked(),
+    row("R422", "a-restart-behind-a-long-log", &[BackWithin(1, 420)]).slow(2),
     row("R233", "a-stick-and-an-outage-on-jitter", &[BackWithin(0, 600)]),
     row("R327", "a-long-upload", &[BackWithin(3, 300)]),
     row("R330", "a-longer-route", &[BackWithin(3, 420)]),
@@ -316,7 +315,7 @@ pub const ROWS: &[Row] = &[
     row("R228", "a-leave-beside-a-deaf-seat", &[ResultFor(&[1, 2]), Last(0)]),
     row("R228", "a-leave-beside-a-seat-that-is-deaf-for-long", &[ResultFor(&[1, 2]), Last(0)]),
     // The checker does not see that this leaver is needed, and demands its removal.
-    row("R228", "a-leave-just-after-another-goes-deaf", &[ResultFor(&[1])]).unchecked(),
+    row("R228", "a-leave-just-after-another-goes-deaf", &[ResultFor(&[1])]),
     row("R229", "a-leave-in-the-losers-hitch", &[ResultFor(&[0, 1])]),
     row("R229", "both-leave-in-the-losers-hitch", &[ResultFor(&[0])]),
     row("R271", "all-games-load-for-twelve-seconds", &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved]),
