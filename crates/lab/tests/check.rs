@@ -6,10 +6,13 @@ use skidline_kart::Skidline;
 use skidline_lab::check::Promise;
 use skidline_lab::game::Maker;
 use skidline_lab::plan::Plan;
+use skidline_lab::record::{FaultLine, Record};
 use skidline_lab::report::Report;
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim;
+use skidline_lab::trace::Entry;
+use skidline_sync::{Frame, Hash};
 
 #[test]
 fn a_real_race_passes_until_a_result_is_changed() {
@@ -79,4 +82,50 @@ fn a_second_glitch_spoils_only_its_own_seats_state() {
     let plan = |race| Plan::new(Scenario::parse(text).unwrap(), Seed(1).of_race(race));
     let holds = |_, it: &Report| assert!(it.verdict.held(Promise::State), "{}", it.verdict);
     sim::run_many(4, plan, None, holds).unwrap();
+}
+
+fn record_of(text: &str, seed: u64) -> Record {
+    let plan = Plan::new(Scenario::parse(text).unwrap(), Seed(seed));
+    let record = sim::Sim::new(&plan).with_replays().finish().record;
+    assert!(Report::of(&record).unwrap().verdict.violations.is_empty());
+    record
+}
+
+fn flags(record: &Record, words: &str) -> bool {
+    let violations = Report::of(record).unwrap().verdict.violations;
+    violations.iter().any(|it| it.to_string().contains(words))
+}
+
+#[test]
+fn a_stick_excuses_no_wrong_state_from_before_the_fork() {
+    let text = "seconds = 8\nplayers = 4\ngame.stick_bits = 8\nfault = [\
+        { kind = 'lie', lie = 'adversary', seats = [3], at_s = 0.5 }, \
+        { kind = 'lie', lie = 'equivocate', seats = [3], at_s = 4 }]";
+    let mut record = record_of(text, 1);
+    for line in &mut record.traces.0[0] {
+        if let Entry::Settle { frame: Frame(100), hash, .. } = &mut line.entry {
+            *hash = Hash::of(b"wrong");
+        }
+    }
+    assert!(flags(&record, "frame 100"));
+}
+
+#[test]
+fn a_liar_that_calls_standings_fair_excuses_no_old_ones() {
+    let text = include_str!("../../../scenarios/holes/a-liar-calls-standings-unfair.toml");
+    let mut record = record_of(text, 5175415357940665408);
+    record.scenario = Some(text.replace("change = \"set\"", "change = \"set\"\nvalue = 1"));
+    assert!(flags(&record, "lacks the last standings"));
+}
+
+#[test]
+fn a_blip_excuses_no_leaver_that_was_kept_needlessly() {
+    let text = include_str!("../../../scenarios/holes/a-leaver-outwaits-a-hung-game.toml");
+    let mut record = record_of(text, 1);
+    let blip = "at_s = 21, for_s = 0.1, kind = 'cut', direction = 'in'";
+    record.scenario = Some(text.replace("at_s = 0.9, kind = \"hitch\"", blip));
+    record.faults.retain(|it| it.fault != 0);
+    let lines = [(22_900_000, true), (23_000_000, false)];
+    record.faults.extend(lines.map(|(t, on)| FaultLine { t, fault: 0, on, clock: None }));
+    assert!(flags(&record, "seat 2, frame"));
 }

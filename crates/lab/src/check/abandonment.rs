@@ -4,7 +4,7 @@ use skidline_sync::{Abandoned, Certified, Change, Frame, Seat, Seats};
 
 use super::{Found, ending};
 use crate::evidence::{Evidence, Life, SECOND, Us, quorum, us};
-use crate::scenario::FaultKind;
+use crate::scenario::{FaultKind, Rule};
 use crate::trace::Entry;
 use crate::trace::Outcome::{Left, NoQuorum};
 
@@ -90,20 +90,27 @@ fn votes_truly(race: &Evidence, life: &Life, found: &mut Found) {
 
 /// Whether no signer called it unfair, or so few that the rest are a quorum. `life` saw it certified at `t`.
 ///
-/// No liar's trace is read, so a liar is taken to have called it unfair wherever an honest seat could have, or a rule has it lie in that.
-fn was_called_fair(race: &Evidence, certified: Certified, life: &Life, t: u64) -> bool {
+/// No liar's trace is read, so a liar is taken to have called it unfair wherever an honest seat could have, and the `deniers` anywhere.
+fn was_called_fair(
+    race: &Evidence,
+    certified: Certified,
+    (life, t): (&Life, u64),
+    deniers: Seats,
+) -> bool {
     let Certified { frame, signers, .. } = certified;
     let unfair = signers.filter(|seat| match race.liars.contains(seat) {
-        true if lies_about_fairness(race, seat) => true,
+        true if deniers.contains(seat) => true,
         true => ending::may_miss_one(race, life, frame, race.clocks.at(life, t)),
         false => has_called_unfair(race, seat, frame),
     });
     unfair.is_empty() || (signers - unfair).len() >= quorum(race.seats)
 }
 
-fn lies_about_fairness(race: &Evidence, liar: Seat) -> bool {
-    let rules = race.faults_naming(liar).flat_map(|it| &it.fault.rules);
-    rules.flat_map(|it| &it.edits).any(|it| it.field == "fair")
+/// The liars that had a rule by then to call any standings unfair.
+fn deniers(race: &Evidence, at: Us) -> Seats {
+    let denies = |rule: &Rule| rule.edits.iter().any(|it| it.field == "fair" && it.value == 0);
+    let begun = race.timeliness.faults.iter().filter(|(on, _)| on.start <= at);
+    begun.filter(|(_, it)| it.rules.iter().any(denies)).flat_map(|(_, it)| it.seats).collect()
 }
 
 fn has_called_unfair(race: &Evidence, seat: Seat, frame: Frame) -> bool {
@@ -121,21 +128,22 @@ fn is_true(race: &Evidence, seat: Seat, record: &Abandoned, found: &mut Found) {
     let (lives, stood) =
         (&race.lives[seat], record.standings.as_ref().map(|it| (it.frame, it.hash)));
     let frame = stood.map(|(frame, _)| frame);
-    let newest = lives.last().filter(|life| life.end.is_some_and(|it| it.1.outcome == NoQuorum));
-    // Standings in which the kart of one that gave up stands still would rank it last.
-    let seen = newest.into_iter().flat_map(|life| {
-        life.lines.iter().filter_map(move |line| match line.entry {
-            Entry::Checkpoint(it) if was_called_fair(race, it, life, line.t) => Some(it.frame),
-            _ => None,
-        })
-    });
-    let newest = seen.filter(|&frame| !ending::misses_one_since_a_standstill(race, frame)).max();
+    let newest = |deniers: &dyn Fn(Us) -> Seats| {
+        let life = lives.last().filter(|it| it.end.is_some_and(|it| it.1.outcome == NoQuorum))?;
+        let seen = life.lines.iter().filter_map(|line| {
+            let Entry::Checkpoint(it) = line.entry else { return None };
+            let deniers = deniers(race.clocks.at(life, line.t));
+            was_called_fair(race, it, (life, line.t), deniers).then_some(it.frame)
+        });
+        // Standings in which the kart of one that gave up stands still would rank it last.
+        seen.filter(|&frame| !ending::misses_one_since_a_standstill(race, frame)).max()
+    };
     let removed: Seats = record.removed.iter().copied().collect();
     let what = if record.account.seat != seat {
         "is another seat's"
     } else if stood.is_some_and(|it| !lives.iter().any(|life| certified(life).contains(&it))) {
         "has standings that it never saw certified"
-    } else if frame < newest {
+    } else if frame < newest(&|at| deniers(race, at)) {
         "lacks the last standings that it saw certified"
     } else if frame.is_some_and(|frame| ending::left_standing(race, frame).is_some()) {
         "has standings in which the kart of a seat that gave up stands still"
@@ -143,6 +151,10 @@ fn is_true(race: &Evidence, seat: Seat, record: &Abandoned, found: &mut Found) {
         "removes a seat that no ruling does"
     } else if record.cheater.is_some_and(|cheater| !race.liars.contains(cheater)) {
         "names a cheater that never lied"
+    } else if frame < newest(&|_| Seats::NONE) {
+        let what =
+            "its record of abandonment has old standings, since a liar called the last unfair";
+        return found.add_as(Some("L21"), seat, frame, what);
     } else {
         return;
     };

@@ -36,8 +36,8 @@ pub struct Ending {
     pub hash: Option<Hash>,
     /// In a void race, the first frame on whose inputs a liar may have signed two verdicts.
     pub forked_verdicts: Frame,
-    /// A trace has only the button, so a fork of a stick shows only in the states.
-    pub has_sticks: bool,
+    /// The same for two positions of its stick. A trace has only the button, so that shows only in the states.
+    pub forked_sticks: Frame,
 }
 
 pub struct History<'a> {
@@ -69,13 +69,16 @@ impl<'a> History<'a> {
         lines.sort_by_key(|line| line.frame);
         let mut history = History { lines, unsound, dropped, split: Frame::NEVER };
         let counted_apart = |lines: &[Settled]| {
-            let mut states = lines.iter().filter(|it| !unsound.contains(it.seat)).map(|it| it.hash);
             lines.iter().any(|line| line.inputs.present() != lines[0].inputs.present())
-                || ending.has_sticks && states.next().is_some_and(|a| states.any(|b| a != b))
+        };
+        let differ = |lines: &[Settled]| {
+            let mut states = lines.iter().filter(|it| !unsound.contains(it.seat)).map(|it| it.hash);
+            states.next().is_some_and(|first| states.any(|it| it != first))
         };
         let split = history.frames().find(|lines| {
             !two_faced(lines, forkers).is_empty()
                 || lines[0].frame >= ending.forked_verdicts && counted_apart(lines)
+                || lines[0].frame >= ending.forked_sticks && differ(lines)
         });
         history.split = split.map_or(Frame::NEVER, |lines| lines[0].frame);
         history

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::Us;
+use super::{FOREVER, Us};
 
 /// In order, and with a gap between any two.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -37,6 +37,13 @@ impl Spans {
 
     pub fn within(&self, bounds: Range<Us>) -> Spans {
         self.iter().map(|it| it.start.max(bounds.start)..it.end.min(bounds.end)).collect()
+    }
+
+    /// All other time.
+    pub fn gaps(&self) -> Spans {
+        let starts = [-FOREVER].into_iter().chain(self.iter().map(|it| it.end));
+        let ends = self.iter().map(|it| it.start).chain([FOREVER]);
+        starts.zip(ends).map(|(start, end)| start..end).collect()
     }
 
     pub fn cover(&self, all: Range<Us>) -> bool {
