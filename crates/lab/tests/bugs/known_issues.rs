@@ -151,8 +151,6 @@ known! {
     steady_seats_among_twelve_take_no_longer_delay, "known issue R10":
         "two-of-twelve-return-beside-liars" => Checked,
         "twelve-on-thin-lines" => Checked;
-    a_record_has_the_standings_that_a_leaver_helped_to_certify, "known issue D680":
-        "a-restart-just-after-a-leave" => Checked;
     two_liars_do_not_freeze_the_race_at_will, "known issue R323":
         "bait" => AtMost(StallPercent, 10.0);
 }

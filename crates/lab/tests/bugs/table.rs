@@ -318,6 +318,7 @@ pub const ROWS: &[Row] = &[
     row("R228", "a-leave-just-after-another-goes-deaf", &[ResultFor(&[1])]),
     row("R229", "a-leave-in-the-losers-hitch", &[ResultFor(&[0, 1])]),
     row("R229", "both-leave-in-the-losers-hitch", &[ResultFor(&[0])]),
+    row("D680", "a-restart-just-after-a-leave", &[]),
     row("R271", "all-games-load-for-twelve-seconds", &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved]),
     row("R271", "a-game-hangs-in-a-standstill", &[Removes(1), Removes(5)]),
     row("R272", "a-leaver-goes-deaf-for-a-while", &[OverWithin(20)]),
