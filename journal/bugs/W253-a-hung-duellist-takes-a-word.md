@@ -1,6 +1,6 @@
 # W253. A duellist whose game hung signed a false place
 
-**State:** fixed for its rival's place, and open for its own. **Found by:** a review.
+**State:** fixed. **Found by:** a review.
 
 ## How it showed
 The winner's game hung for 16 s. Its rival left, and voted that nobody was ahead of it. The winner alone then signed a result with the rival first, in 4 of 4.
@@ -9,17 +9,14 @@ The winner's game hung for 16 s. Its rival left, and voted that nobody was ahead
 A hung peer seconds a record that more have prevoted than can be liars. Among two that is one.
 
 ## What was done
-It takes two prevotes at least (`Facts::witnesses`), also to second an admission. A rival's word does only for a record that places nobody but the hung seat. In a race of any size, a hung peer also refuses a record that lacks a place which it saw before the hang.
+It takes two prevotes at least (`Facts::witnesses`), also to second an admission. At first a rival's word still did for a record that places nobody but the hung seat. In a race of any size, a hung peer also refuses a record that lacks a place which it saw before the hang.
 
-## What is left
-If its kart crosses the line in a hang of over 11 s, the rival can say that it did not. The node has no physics to tell by. To refuse would leave every duel with a hung game without a result, so that was not built.
-A record that left the place open would not help: the rival then writes the finish alone. Nor would a new field, since neither the hung node nor a league has the physics to judge it by.
+A rival's word now does for nothing. If the hung seat's kart crossed the line in the hang, the rival could say that it had not, and the node has no physics to tell by. So that exception is deleted.
+It was kept for fear of leaving every duel with a hung game without a result. But such a duel has none in any case, in version 5 too: it stands still within 3.5 s, and the hung seat can sign no leave beyond that.
 
 ## Tests
-The W253 row of `crates/lab/tests/bugs/table.rs` failed on 18 seeds of 20, and now on none. `crates/sync/src/node/tests/proposals.rs` has the rule, and `a_hung_duellist_keeps_a_place_that_it_has_not_seen`, which is expected to fail.
+The W253 row of `crates/lab/tests/bugs/table.rs` failed on 18 seeds of 20, and now on none. `crates/sync/src/node/tests/proposals.rs` has the rule, and `a_hung_duellist_keeps_a_place_that_it_has_not_seen`.
+The change only withholds a vote, so it needs no new model: every record now has an honest voter that has seen its frames, among two as among more.
 
 ## Cost
-A duellist who leaves waits for its rival's game to come back.
-
-## Left to try
-From a review. The argument above weighs only refusing for ever. To refuse until patience is nearly spent would cover hangs of up to about 45 s.
+A duellist who leaves waits for its rival's game to come back. If a duellist leaves and its own game hangs for good before it has settled that leave, its rival has a record of abandonment and no result.
