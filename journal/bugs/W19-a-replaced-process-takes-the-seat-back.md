@@ -60,6 +60,6 @@ The same tester had the first process stop up to 0.35 s before the close, and th
 Going by a `Presence`'s `due` would not do: a liar that is a new process's only link can tell it any frame. To demand only that a voter hears the life lets a liar show one to each leader alone, and so block every ruling. So later leaders put such an admission last.
 When the first leader did too, `restarts-between-two-standstills` left two seats out on 2 seeds of 40.
 
-At first a process that had asked again still ended as soon as its successor was heard. A tester had the successor come back just then: the request was granted, and both ended, in 6 of 6. It now falls silent and stays (`one_of_them_races_on_if_the_successor_is_back_just_as_the_first_asks`). In 17 real races nobody was then removed. In 5 of them both processes listened, and the seat raced again only after 6 to 7 s.
+At first a process that had asked again still ended as soon as its successor was heard. A tester had the successor come back just then: the request was granted, and both ended, in 6 of 6. It now falls silent and stays (`one_of_them_races_on_if_the_successor_is_back_just_as_the_first_asks`). In 17 real races nobody was then removed. In 5 of them both processes listened, and the seat raced again only after 6 to 7 s (`the_seat_then_races_again_within_five_seconds` is expected to fail).
 
 What is left: a second launch that is heard after its admission is the player's process. If it dies then, that is a crash, and if it was closed politely, a leave. And one liar that reports hearing a dead successor makes the first process end, as it did before.

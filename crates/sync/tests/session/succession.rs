@@ -21,6 +21,7 @@ struct Rivals {
     in_flight: VecDeque<(Time, usize, usize, Vec<u8>)>,
     /// Whether the second process gets no datagram as long as a piece of a snapshot.
     starves: bool,
+    delay_ms: u64,
 }
 
 impl Rivals {
@@ -35,8 +36,15 @@ impl Rivals {
             Session::new(game, setup, Time(0)).unwrap()
         };
         let (sessions, in_flight) = ((0..5).map(session).collect(), VecDeque::new());
-        let mut rivals =
-            Rivals { roster, sessions, addresses: [FIRST; _], now: Time(0), in_flight, starves };
+        let mut rivals = Rivals {
+            roster,
+            sessions,
+            addresses: [FIRST; _],
+            now: Time(0),
+            in_flight,
+            starves,
+            delay_ms: 20,
+        };
         rivals.run(&[FIRST], 5000).run(&[], 1000).run(&[SECOND], second_ran);
         rivals
     }
@@ -57,7 +65,7 @@ impl Rivals {
             for from in (0..=SECOND).filter(runs) {
                 _ = self.sessions[from].tick(now, 0, |to: Seat, bytes: &[u8]| {
                     let to = if to.index() == FIRST { self.addresses[from] } else { to.index() };
-                    let due = now + Duration::from_millis(20);
+                    let due = now + Duration::from_millis(self.delay_ms);
                     self.in_flight.push_back((due, from, to, bytes.to_vec()));
                 });
             }
@@ -121,5 +129,18 @@ fn one_of_them_races_on_if_the_successor_is_back_just_as_the_first_asks() {
         let statuses = [FIRST, SECOND].map(|it| rivals.sessions[it].node().status());
         let is_settled = statuses.contains(&Status::Racing) && statuses.contains(&Status::Ended);
         assert!(is_settled, "{statuses:?} after {stall} ms");
+    }
+}
+
+/// The first is admitted and never hears of it, so the successor is replaced too, and listens before it asks.
+#[test]
+#[should_panic(expected = "known issue W19")]
+fn the_seat_then_races_again_within_five_seconds() {
+    for stall in (4900..5500).step_by(20) {
+        let mut rivals = Rivals::after(1500, false);
+        rivals.delay_ms = 120;
+        rivals.run(&[FIRST], stall).run(&[FIRST, SECOND], 5000);
+        let statuses = [FIRST, SECOND].map(|it| rivals.sessions[it].node().status());
+        assert!(statuses.contains(&Status::Racing), "known issue W19: {statuses:?}");
     }
 }
