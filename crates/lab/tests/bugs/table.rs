@@ -321,6 +321,13 @@ pub const ROWS: &[Row] = &[
     row("D680", "a-restart-just-after-a-leave", &[]),
     row("R271", "all-games-load-for-twelve-seconds", &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved]),
     row("R271", "a-game-hangs-in-a-standstill", &[Removes(1), Removes(5)]),
+    row("R271", "a-game-hangs-in-a-standstill-near-the-line", &[Removes(3), Last(3)]),
+    row("R271", "one-game-loads-for-longer", &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved]),
+    row(
+        "R271",
+        "one-game-loads-until-after-the-finish",
+        &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved],
+    ),
     row("R272", "a-leaver-goes-deaf-for-a-while", &[OverWithin(20)]),
     row("R48", "restart-beside-a-liar-of-four", &[ToldWho(0), ToldWho(1), ToldWho(3)]).unchecked(),
     row("R48", "two-of-four-restart", &[ToldWho(0), ToldWho(1), ToldWho(2), ToldWho(3)]),
