@@ -1,6 +1,6 @@
 # W46. One liar kept a quitter's seat
 
-**State:** fixed while the liars and the absent player are together a minority. Open among three and four, and where a race has shrunk far. **Found by:** the search.
+**State:** fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter whose line is good, and open for a seat that is dead or cut off. **Found by:** the search.
 
 ## How it showed
 A seat quit while it was out, and one liar went on calling it heard. It was never timed out, and its idle kart kept its place. That was so among four or five, and wherever a bare quorum raced.
@@ -11,8 +11,17 @@ A window ran only on a quorum's marks, and one that doesn't run counts at the fi
 ## Fix
 With `m` for a minority, the absent seat is one of the `m`, so at most `m − 1` racers lie. Its window now runs if all racers but `m − 1` miss it, and they are more than a minority of the roster (`protocol/roll.rs::needed_to_miss`). Replays of version 5 keep the old count.
 
+Among fewer no count will do, but a quitter is still there, and can say so itself. Only its marks don't count while it is out, and nobody vouched for a leaver. Now the racers do, once it has been out for two windows, or at the finish of a race with a bare quorum
+(`policy/leaving.rs::to_bring_back`). Liars can't keep it from being readmitted, and its first input then dates its leave from its suspension.
+
+| when to vouch for a leaver | why not, or why |
+|---|---|
+| Always | One that is back in the last 30 frames is last, but not removed. Two rows and a fault test with no shielding liar failed on that. |
+| Once its window is seen not to run | A liar needs to call it heard in only one frame after the finish. |
+| **When it is overdue, and at the finish** | A window can't close for 140 frames after the last, which is time enough. |
+
 ## What is left
-A whole minority of liars can keep an absent seat, as one can among three or four. So can one once eight have shrunk to six or five, since fewer marks than a quorum would let a minority of the roster [remove an honest seat](W624-most-of-a-shrunken-race-accuse.md). Three things limit what any rule can do there.
+A whole minority of liars can keep a seat that is dead or cut off, as one can among three or four. So can one once eight have shrunk to six or five, since fewer marks than a quorum would let a minority of the roster [remove an honest seat](W624-most-of-a-shrunken-race-accuse.md). Three things limit what any rule can do there.
 
 - **It can't rank that seat last.** The honest racers are no quorum, so the liar withholds any result that it dislikes. The race is then rated by its standings, which have the kart where it coasted.
 - **It can't stop friends.** A liar with the quitter's key signs whatever is asked for, and the run is then that of a player who stays and idles, and has that place by right.
@@ -23,7 +32,8 @@ showing itself to one voter alone, and so does an honest seat with one link that
 
 ## Tests
 The W46 rows of `crates/lab/tests/bugs/table.rs`. The model's `out_at_the_finish` draws the liars and who races, for 3 to 12 seats, with mutants for a quorum, a majority and `m` marks.
-`a_quitter_among_few_is_last_though_a_liar_calls_it_heard` in `known_issues.rs` is expected to fail.
+`back_to_leave` has a whole minority call a quitter heard, with a mutant that vouches for none.
+`a_dead_seat_among_few_is_last_though_a_liar_calls_it_heard` in `known_issues.rs` is expected to fail.
 
 ## Cost
 [Version 6](../version-6.md). Among five, three seats can time out a suspended one, where it took four. Among eight, four can while at most six race, where it took five. Those are still more than can be faulty, but so many liars could only deny a result before.

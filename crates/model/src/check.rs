@@ -34,7 +34,7 @@ pub use timed::{Field, agree, decide, declare, impose, race};
 pub use turn::turn;
 pub use vote::Vote;
 pub use walk::walk;
-pub use window::out_at_the_finish;
+pub use window::{back_to_leave, out_at_the_finish};
 
 /// Threads for one check. Tests run several checks at once.
 const THREADS: usize = 4;

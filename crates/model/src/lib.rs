@@ -11,6 +11,7 @@
 //! [`check::decide`] sample one ruling, and [`check::race`] a stretch of a race.
 //! [`check::impose`] and [`check::declare`] sample what liars can do with the extra delay, and
 //! [`check::out_at_the_finish`] what they can do with the window of a seat that is out.
+//! [`check::back_to_leave`] samples when such a seat comes back only to say that its player has left.
 
 pub mod check;
 

@@ -25,8 +25,8 @@ mod code {
 }
 
 use check::{
-    Case, Claim, Design, Drops, Field, Findings, Vote, agree, decide, declare, impose,
-    out_at_the_finish, plots, race, release, search, silence, turn, walk,
+    Case, Claim, Design, Drops, Field, Findings, Vote, agree, back_to_leave, decide, declare,
+    impose, out_at_the_finish, plots, race, release, search, silence, turn, walk,
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -170,6 +170,9 @@ mutants! {
     a_majority_must_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
     a_minority_may_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
     leavers_outvote_the_rest breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(5, 0..5000);
+    no_leaver_is_vouched_for breaks OnlyTheQuitterIsLast in |_| back_to_leave(4, 0..5000);
+    a_leave_dates_from_its_mark breaks OnlyTheQuitterIsLast in |_| back_to_leave(4, 0..5000);
+    back_for_the_next_frame_is_in breaks OnlyTheQuitterIsLast in |_| back_to_leave(4, 0..5000);
 
     reach_without_delay breaks HadCounts in |claim| walk(Case::wild(3).with_extra_delays().only(claim), 0..3000);
     one_juror_makes_a_gap breaks NoDelayImposed in a_good_line(8, 1);

@@ -1,7 +1,9 @@
 //! The small cases of the roll. `long.rs` has the larger ones.
 
 use skidline_model::check::Sight::*;
-use skidline_model::check::{Case, fork, leave, out_at_the_finish, search, turn, walk};
+use skidline_model::check::{
+    Case, back_to_leave, fork, leave, out_at_the_finish, search, turn, walk,
+};
 
 #[test]
 fn a_late_input_has_one_fate_whatever_the_liar_says() {
@@ -64,6 +66,12 @@ fn a_strike_is_proposed_whenever_the_halts_allow_one() {
 #[test]
 fn liars_neither_keep_a_quitter_nor_remove_a_seat_that_stays() {
     (3..=12).for_each(|seats| out_at_the_finish(seats, 0..500).assert_sound(&[Removal]));
+}
+
+#[test]
+fn a_quitter_that_comes_back_to_say_so_is_last_whenever_that_is() {
+    (3..=12)
+        .for_each(|seats| back_to_leave(seats, 0..300).assert_sound(&[Readmission, Resumption]));
 }
 
 #[test]

@@ -40,9 +40,8 @@ macro_rules! known {
 known! {
     a_date_that_is_set_beside_a_death_costs_no_result, "known issue R423":
         "a-death-and-a-date-that-is-set" => ResultFor(&[1]);
-    a_quitter_among_few_is_last_though_a_liar_calls_it_heard, "known issue W46":
-        "a-quitter-wins-beside-a-liar" => Removes(4),
-        "a-quitter-and-a-liar-among-four" => Removes(3);
+    a_dead_seat_among_few_is_last_though_a_liar_calls_it_heard, "known issue W46":
+        "a-death-and-a-liar-among-four" => Last(3);
     liars_and_a_cut_give_no_second_result, "known issue X1":
         "two-liars-and-a-cut" => OneResult,
         "one-liar-of-three-and-a-cut" => OneResult,

@@ -8,7 +8,7 @@ use crate::protocol::log::Log;
 use crate::protocol::mark::Deadlines;
 use crate::protocol::proof::Proof;
 use crate::protocol::result::{final_ranking, finisher};
-use crate::protocol::roll::{Roll, SeatState};
+use crate::protocol::roll::Roll;
 use crate::protocol::ruling::Decision;
 use crate::{Change, Frame, Game, Hash, Input, InvalidResult, Outcome, RaceResult, Roster};
 use crate::{PerSeat, Seat, Seats, Standings, Statement, Why};
@@ -237,8 +237,8 @@ fn has_charges(statement: &Statement, roll: &Roll) -> bool {
 fn confirm_records(log: &Log, roll: &Roll, made: &[Decision]) -> Result<(), InvalidReplay> {
     // A window that was open at the last frame closes after the inputs that a replay needs.
     let closes_a_window = |it: &Decision| {
-        matches!(roll.state(it.seat), SeatState::Suspended { since }
-            if *it == Decision::new(it.seat, Change::Remove, since, it.why))
+        let since = roll.out_since(it.seat);
+        since.is_some_and(|since| *it == Decision::new(it.seat, Change::Remove, since, it.why))
     };
     let mut recorded = (1..log.height()).flat_map(|height| log.decisions(height));
     match recorded.find(|it| !made.contains(it) && !closes_a_window(it)) {

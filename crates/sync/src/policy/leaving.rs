@@ -57,6 +57,17 @@ pub fn stance(facts: &Facts) -> Stance {
     }
 }
 
+/// The suspended leavers to vouch for. Liars can keep a window from running, but no seat from coming back to say that it has left.
+///
+/// They are those that are overdue, and at the finish any, if so few race that one liar could close their windows.
+pub fn to_bring_back(facts: &Facts) -> Seats {
+    let (roll, rules) = (facts.history().roll(), facts.history().rules());
+    let is_last_chance = facts.simulation.is_over() && roll.played().len() <= roll.quorum();
+    let is_due = |since| is_last_chance || roll.frame() - since > 2 * rules.window;
+    let overdue = roll.suspended().filter(|seat| roll.out_since(seat).is_some_and(is_due));
+    overdue & facts.signing_a_leave()
+}
+
 /// Whether a leaver that the log has not removed may go all the same: the rest can spare it, or it has no vote that
 /// anyone wants, or its time is up.
 pub fn may_go(facts: &Facts) -> bool {

@@ -81,3 +81,13 @@ fn a_new_process_tells_its_game_of_no_input_for_a_frame_that_its_last_life_playe
     };
     assert_eq!(rig.events(signed).first(), Some(&131));
 }
+
+#[test]
+fn a_seat_that_has_said_it_is_leaving_is_vouched_for_only_once_it_is_overdue() {
+    let is_welcome = |frame| {
+        let mut rig = Rig::without("7", 100);
+        rig.race_to(frame).say("7", frame + 6, Mark { stance: Stance::Leaving, ..prompt() });
+        observation(&rig.node.facts()).returning[seat(7)].is_some()
+    };
+    assert_eq!([1290, 1310].map(is_welcome), [false, true]);
+}
