@@ -41,7 +41,13 @@ sealed class Pipe : ITransport
 {
     public ConcurrentQueue<byte[]> In, Out;
 
-    public void Send(int seat, ReadOnlySpan<byte> datagram) => Out.Enqueue(datagram.ToArray());
+    public static volatile Action OnSend;
+
+    public void Send(int seat, ReadOnlySpan<byte> datagram)
+    {
+        OnSend?.Invoke();
+        Out.Enqueue(datagram.ToArray());
+    }
 
     public int Receive(Span<byte> room)
     {
@@ -159,6 +165,57 @@ static class Misuse
         stayer.Abandon();
     }
 
+    static void ATransportThatDisposesOfItsLeaverIsToldThatItIsBusy()
+    {
+        var leaver = InADuel(new Counter(), "-6", out var stayer);
+        var thread = leaver.DisposeInBackground();
+        var wasTold = new ManualResetEvent(false);
+        Pipe.OnSend = () =>
+        {
+            if (Throws<SkidlineException>(leaver.Dispose).Code == Code.Busy) wasTold.Set();
+        };
+        while (!wasTold.WaitOne(8)) Expect(!stayer.Refresh(0).Done);
+        Pipe.OnSend = null;
+        while (!thread.Join(8)) stayer.Refresh(0);
+        stayer.Abandon();
+    }
+
+    static void WhatAGameThrowsAsItLeavesComesBackOnce(bool inBackground)
+    {
+        var leaving = new Counter();
+        var leaver = InADuel(leaving, "-5" + inBackground, out var stayer);
+        leaving.Count = frame => throw new IOException();
+        if (inBackground) leaver.DisposeInBackground();
+        var thread = new Thread(() => Throws<IOException>(leaver.Dispose));
+        thread.Start();
+        while (!thread.Join(8)) stayer.Refresh(0);
+        leaver.Dispose();
+        stayer.Abandon();
+    }
+
+    static void ThreadsThatDisposeInTheBackgroundAtOnceShareOneLeaver(Options options)
+    {
+        for (var round = 0; round < 20; round++)
+        {
+            var peer = new Peer(new Counter(), options);
+            peer.Abandon(); // or each round would take seconds
+            Thread[] callers = new Thread[3], leavers = new Thread[3];
+            var waiting = callers.Length;
+            for (var at = 0; at < callers.Length; at++)
+            {
+                var own = at;
+                (callers[own] = new Thread(() =>
+                {
+                    for (Interlocked.Decrement(ref waiting); Volatile.Read(ref waiting) > 0;) { }
+                    leavers[own] = peer.DisposeInBackground();
+                })).Start();
+            }
+            foreach (var caller in callers) caller.Join();
+            peer.Dispose();
+            Expect(Array.TrueForAll(leavers, it => it == leavers[0] && !it.IsAlive));
+        }
+    }
+
     static string Mistake(params byte[] ranking) => Throws<SkidlineException>(
         () => Race.CheckDeterminism(new Counter { Ranking = ranking }, 9, (frame, seat) => 0)).Message;
 
@@ -197,6 +254,7 @@ static class Misuse
         disposed.Dispose();
         disposed.Dispose();
         Expect(Throws<SkidlineException>(() => disposed.Refresh(0)).Code == Code.BadHandle);
+        ThreadsThatDisposeInTheBackgroundAtOnceShareOneLeaver(options);
         WriteRoster(keys); // the first lives of the last one are spent
         DisposingLeavesPolitely();
         WriteRoster(keys);
@@ -205,5 +263,11 @@ static class Misuse
         APeerIsBusyWhileItIsDisposedOf();
         WriteRoster(keys);
         AGameThatDisposesOfItsLeaverDoesNotWaitForItself();
+        WriteRoster(keys);
+        WhatAGameThrowsAsItLeavesComesBackOnce(true);
+        WriteRoster(keys);
+        WhatAGameThrowsAsItLeavesComesBackOnce(false);
+        WriteRoster(keys);
+        ATransportThatDisposesOfItsLeaverIsToldThatItIsBusy();
     }
 }

@@ -48,6 +48,7 @@ namespace Skidline
         readonly int size, seats;
         GCHandle self;
         ExceptionDispatchInfo thrown;
+        volatile bool isTold;
 
         public ITransport Transport;
         public Func<int, int, ulong> Inputs;
@@ -83,8 +84,20 @@ namespace Skidline
         /// <summary>Throws what a callback threw, or else the library's own error.</summary>
         public void Check(Code code)
         {
-            Volatile.Read(ref thrown)?.Throw();
+            Rethrow();
             Native.Check(code);
+        }
+
+        public void ThrowIfUntold()
+        {
+            if (!isTold) Rethrow();
+        }
+
+        void Rethrow()
+        {
+            if (!HasThrown) return;
+            isTold = true;
+            thrown.Throw();
         }
 
         static IntPtr Pointer<T>(T call)
@@ -123,13 +136,17 @@ namespace Skidline
             var it = Of(user);
             try
             {
-                // A game that has thrown has no ranking worth signing.
-                if (it.thrown != null || !it.game.IsOver(it.State(state))) return 0;
-                it.game.Rank(it.State(state), it.Each<byte>(seats));
-                return 1;
+                if (!it.HasThrown)
+                {
+                    if (!it.game.IsOver(it.State(state))) return 0;
+                    it.game.Rank(it.State(state), it.Each<byte>(seats));
+                    return 1;
+                }
             }
             catch (Exception error) { it.Keep(error); }
-            return 0;
+            // No race has such seats, so the library stops, and signs nothing of a state that may be half stepped.
+            it.Each<byte>(seats).Fill(byte.MaxValue);
+            return 1;
         }
 
         [MonoPInvokeCallback(typeof(StandingsCall))]

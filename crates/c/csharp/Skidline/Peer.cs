@@ -21,6 +21,7 @@ namespace Skidline
     {
         readonly Callbacks callbacks;
         readonly byte[] previous, current;
+        // Both change under a lock on `callbacks`, which is never held over a call that waits or calls back.
         ulong handle;
         Thread leaver;
 
@@ -38,7 +39,7 @@ namespace Skidline
             }
             catch
             {
-                Abandon();
+                if (handle != 0) Abandon();
                 callbacks.Dispose();
                 throw;
             }
@@ -105,44 +106,56 @@ namespace Skidline
         /// </summary>
         public void Leave() => Native.Check(Native.skidline_peer_leave(handle));
 
-        /// <summary>Before the peer is done, this leaves politely, and blocks while the rest need it: 80 s at most.</summary>
+        /// <summary>
+        /// Before the peer is done, this leaves politely, and blocks while the rest need it: 80 s at most. Once the peer is gone,
+        /// it throws what the game or the transport has thrown, unless another call has.
+        /// </summary>
         public void Dispose()
         {
+            End(Free);
             Thread started;
             lock (callbacks) started = leaver;
             if (started == Thread.CurrentThread) return;
             started?.Join();
-            if (callbacks.HasThrown) Abandon();
-            else End(Native.skidline_peer_free);
+            callbacks.ThrowIfUntold();
         }
 
         /// <summary>
         /// Disposes of it on another thread, where the game's physics and any transport then run. It is a foreground thread, so a
-        /// plain .NET program waits for it before it exits. Dispose waits for it too.
+        /// plain .NET program waits for it before it exits. Dispose waits for it too, and throws what was thrown there.
         /// </summary>
         public Thread DisposeInBackground()
         {
-            if (leaver != null) return leaver;
-            var code = handle == 0 || callbacks.HasThrown ? Code.Broken : Native.skidline_peer_leave(handle);
-            if (code == Code.Broken) Abandon();
-            else Native.Check(code);
-            var peer = handle;
-            handle = 0;
-            var thread = new Thread(() =>
+            lock (callbacks)
             {
-                while (Release(Native.skidline_peer_free(peer)) == Code.Busy) Thread.Sleep(1);
-            }) { Name = "skidline leaver" };
-            // Mono crashes if a thread is joined while it starts.
-            lock (callbacks) (leaver = thread).Start();
-            return thread;
+                if (leaver != null) return leaver;
+                var peer = handle;
+                var code = Native.skidline_peer_leave(peer);
+                if (code != Code.Broken && code != Code.BadHandle) Native.Check(code);
+                var thread = new Thread(() =>
+                {
+                    while (Release(Free(peer)) == Code.Busy) Thread.Sleep(1);
+                }) { Name = "skidline leaver" };
+                // Mono crashes if a thread is joined while it starts.
+                thread.Start();
+                handle = 0;
+                return leaver = thread;
+            }
         }
 
         /// <summary>Disposes of it at once, unless it is leaving in the background. The others take that for a crash.</summary>
         public void Abandon() => End(Native.skidline_peer_abandon);
 
+        Code Free(ulong peer) => callbacks.HasThrown ? Native.skidline_peer_abandon(peer) : Native.skidline_peer_free(peer);
+
+        // Even with no handle: a transport that waited for the leaver would wait for itself, and so is told Busy.
         void End(Func<ulong, Code> free)
         {
-            if (handle != 0) Native.Check(Release(free(handle)));
+            ulong peer;
+            lock (callbacks) peer = handle;
+            var code = Release(free(peer));
+            // What the game has thrown says more than that it broke the peer.
+            if (code != Code.BadHandle && !(code == Code.Broken && callbacks.HasThrown)) Native.Check(code);
         }
 
         // Only the call that has freed the peer may free its callbacks. It has, even if the game broke as it left.
@@ -150,7 +163,7 @@ namespace Skidline
         {
             if (code != Code.Busy && code != Code.BadHandle)
             {
-                handle = 0;
+                lock (callbacks) handle = 0;
                 callbacks.Dispose();
             }
             return code;
