@@ -19,6 +19,7 @@ Two seats of one name can't be told apart, and the one that wrote last is taken.
 ## Tests
 `a_guest_waits_for_its_last_process_to_die`, `a_guest_waits_for_a_last_process_that_had_no_card` and `a_second_player_on_a_machine_takes_no_seat_that_is_in_use` in `.ci/strangers`.
 Also `two_seats_that_one_machine_lost_are_told_apart_by_name` and `so_are_two_that_had_no_card_yet`. `with_no_name_neither_is_taken_and_the_player_is_asked` and `nor_is_either_if_they_had_no_card_yet` replace a test that demanded a right guess, which nothing could make.
+`two_lost_seats_of_one_name_are_told_apart` in `crates/online` is expected to fail. Both launches give the same words on the same disk, so that has no fix.
 
 ## Cost
 A second player on the machine of one who is racing is told 4 s later that the race has started, or 8 s if a third there has no card. One who is asked for its name must run `join` again in time.

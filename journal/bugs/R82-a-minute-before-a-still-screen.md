@@ -12,7 +12,8 @@ A leaver stays for as long as its vote may be needed, and does so on the caller'
 No fix was built. A vote needs the game's physics. In Rust, C and C# the game is called only on the caller's thread, and neither it nor a transport after the free. So a free that returns at once can't vote, and may cost the rest their result.
 [The unreleased work](../unreleased.md) does it only for a game that opts in, as `close_in_background`, `DisposeInBackground` and `leave` do today. It also lets a deserted seat go after the window, which costs a paused rival its win.
 
-In Bevy the plugin could take a removed session over, and hold the app's exit for it. That was not tried. Its port would still be in use when the next race begins.
+In Bevy `leave` and `AppExit` block nothing, and only to remove a session that is not done does. The plugin can't take that over: `remove_resource` hands the player to the app, which may `abandon` it.
+A `Drop` for `Session` would forbid that move, and so break programs of the last release. The leaver's port would also still be in use when their next race binds it.
 
 ## Tests
 `a_deserted_duellist_can_leave_once_the_window_is_over` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.

@@ -33,7 +33,7 @@ pub enum JoinError {
 impl<G: Game> Player<G> {
     /// Joins a race over plain UDP, or after a crash rejoins it: the call is the same.
     ///
-    /// `socket` should be bound to this seat's address in `roster`. The wait for the other players
+    /// `socket` should be bound to this seat's address in `roster`, best by [`bind_seat`](crate::bind_seat). The wait for the other players
     /// begins now, so load the game first and [`refresh`](Player::refresh) straight away.
     ///
     /// It helps to start the race only if the roster names a life that this process has

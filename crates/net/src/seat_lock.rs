@@ -14,7 +14,7 @@ use std::{env, io, thread};
 use skidline_sync::{Bytes, Life, PublicKey, Roster, Seat, Time};
 
 use crate::data_folder::Owner;
-use crate::{now, unless_stuck};
+use crate::{is_there, now, unless_stuck};
 
 /// Between two stamps.
 const BEAT: Duration = Duration::from_millis(100);
@@ -36,9 +36,16 @@ const FORGOTTEN: Duration = Duration::from_secs(3600);
 pub struct SeatLock {
     beats: SyncSender<()>,
     next_beat: Time,
-    is_passed_over: Arc<AtomicBool>,
-    /// Whether it went on beside a frozen holder.
+    passing: Arc<Passing>,
+    /// Whether it went on beside another holder: a frozen one, or as the first life any.
     pub(crate) has_passed: bool,
+}
+
+/// Whether a launch is running that went on while this process was frozen.
+#[derive(Debug, Default)]
+struct Passing {
+    at_the_last_beat: AtomicBool,
+    since_last_asked: AtomicBool,
 }
 
 /// Why a launch may not have its seat.
@@ -48,7 +55,7 @@ pub struct SeatLock {
 )]
 pub struct SeatTaken;
 
-/// What one look at the lock has come to, and whether that passed a frozen holder. With `None` there will be another.
+/// What one look at the lock has come to, and whether that passed a holder. With `None` there will be another.
 type Answer = Option<Result<bool, SeatTaken>>;
 
 impl SeatLock {
@@ -86,15 +93,20 @@ impl SeatLock {
 
     /// Whether, at the last beat, a launch was running that had gone on while this process was frozen.
     pub fn is_passed_over(&self) -> bool {
-        self.is_passed_over.load(Relaxed)
+        self.passing.at_the_last_beat.load(Relaxed)
+    }
+
+    /// Whether that was so at any beat since the last call. Such a launch may have had the seat, and be started again.
+    pub fn take_was_passed_over(&self) -> bool {
+        self.passing.since_last_asked.swap(false, Relaxed)
     }
 
     fn take_in(places: Vec<PathBuf>, name: String, gives_way: bool) -> Result<SeatLock, SeatTaken> {
         let ((answer, answers), (beats, its_beats)) = (channel(), sync_channel(1));
-        let is_passed_over = Arc::new(AtomicBool::new(false));
-        let its_flag = is_passed_over.clone();
+        let passing = Arc::new(Passing::default());
+        let its = passing.clone();
         let keep = move || {
-            if let Err(error) = keep(&places, &name, gives_way, answer, its_beats, &its_flag) {
+            if let Err(error) = keep(&places, &name, gives_way, answer, its_beats, &its) {
                 tracing::warn!(target: "skidline", "a second launch is not kept out: {error}");
             }
         };
@@ -102,7 +114,7 @@ impl SeatLock {
             thread::Builder::new().name("skidline-lock".into()).spawn(keep);
         let mut answers = std::iter::from_fn(|| answers.recv_timeout(PATIENCE).ok());
         let has_passed = answers.find_map(|it| it).unwrap_or(Ok(false))?;
-        Ok(SeatLock { beats, next_beat: now(), is_passed_over, has_passed })
+        Ok(SeatLock { beats, next_beat: now(), passing, has_passed })
     }
 }
 
@@ -113,41 +125,49 @@ fn keep(
     gives_way: bool,
     answer: Sender<Answer>,
     beats: Receiver<()>,
-    is_passed_over: &AtomicBool,
+    passing: &Passing,
 ) -> io::Result<()> {
     let folder = folder_in(places)?;
-    // Those who go on beside a frozen holder contend for the next file, and so on.
-    let mut passed = Vec::new();
-    let (own, is_held) = loop {
-        let file = open(&folder, &format!("{name}{}", "+".repeat(passed.len())))?;
-        let is_held = try_lock(&file)?;
-        if is_held || !gives_way {
-            break (file, is_held);
-        }
-        match watch(&file, || _ = answer.send(None))? {
-            Holder::Gone => break (file, true),
-            Holder::Frozen => passed.push((file, false)),
-            Holder::Racing => {
-                let _it_may_have_gone_on = answer.send(Some(Err(SeatTaken)));
-                return Ok(());
-            }
+    // Those who go on beside a frozen holder contend for the next file, and so on. One may outlive that holder.
+    let nth = |n: usize| format!("{name}{}", "+".repeat(n));
+    let mut files = Vec::new();
+    let next = loop {
+        let file = open(&folder, &nth(files.len()))?;
+        let is_held = try_lock(&file)?
+            || gives_way
+                && match watch(&file, || _ = answer.send(None))? {
+                    Holder::Gone => true,
+                    Holder::Frozen => false,
+                    Holder::Racing => {
+                        let _it_may_have_gone_on = answer.send(Some(Err(SeatTaken)));
+                        return unlock(&files);
+                    }
+                };
+        files.push((file, is_held));
+        let next = folder.join(nth(files.len()));
+        if !gives_way || is_held && !is_there(&next)? {
+            break next;
         }
     };
     // Not yet on a frozen holder's file, or a launch that only looks would then wait for its own stamp.
-    is_held.then(|| own.set_modified(SystemTime::now())).transpose()?;
-    let _it_may_have_gone_on = answer.send(Some(Ok(!passed.is_empty())));
+    files.iter().filter(|it| it.1).try_for_each(|it| it.0.set_modified(SystemTime::now()))?;
+    let _it_may_have_gone_on = answer.send(Some(Ok(files.iter().any(|it| !it.1))));
     let _they_are_only_empty_files = sweep(&folder);
-    let mut files = Vec::from_iter(passed.into_iter().chain([(own, is_held)]));
-    let next = folder.join(format!("{name}{}", "+".repeat(files.len())));
     // One that races beside a frozen holder stamps that file too, and takes it when it can.
     for () in beats {
         for (file, is_held) in &mut files {
             *is_held = *is_held || try_lock(file)?;
             file.set_modified(SystemTime::now())?;
         }
-        is_passed_over.store(is_locked(&next).unwrap_or(false), Relaxed);
+        let is_passed_over = is_locked(&next).unwrap_or(false);
+        passing.at_the_last_beat.store(is_passed_over, Relaxed);
+        passing.since_last_asked.fetch_or(is_passed_over, Relaxed);
     }
-    // A child that was forked meanwhile would keep them.
+    unlock(&files)
+}
+
+/// A child that was forked meanwhile would keep them.
+fn unlock(files: &[(File, bool)]) -> io::Result<()> {
     files.iter().filter(|it| it.1).try_for_each(|it| it.0.unlock())
 }
 

@@ -178,9 +178,10 @@ impl Locker {
 
     /// The system keeps the folder locked for it, so only its seat's lock can tell.
     fn of_a_frozen_process(folder: PathBuf) -> Option<Locker> {
-        let locker = Locker::read(File::open(folder.join(LOCK)).ok()?, folder).ok()?;
+        let locker = Locker::read(lock_file(&folder).ok()?, folder).ok()?;
         let roster = locker.last.as_ref()?.card.roster().ok()?;
-        SeatLock::is_frozen(&roster, roster.seat_of(&locker.key.public())?).then_some(locker)
+        let is_frozen = SeatLock::is_frozen(&roster, roster.seat_of(&locker.key.public())?);
+        is_frozen.then_some(locker).inspect(|it| it.lock.iter().for_each(lock_when_free))
     }
 
     /// For a guest whom the race has started without. The process that had its key may only have been dying, with no card yet.
@@ -444,5 +445,16 @@ pub fn lock(folder: &Path) -> io::Result<Option<File>> {
     })
 }
 
+/// The file that another process has locked.
+pub fn lock_file(folder: &Path) -> io::Result<File> {
+    File::open(folder.join(LOCK))
+}
+
+/// Takes over from a frozen process as soon as that ends. The lock is then held for as long as `file` is open.
+pub fn lock_when_free(file: &File) {
+    let _the_seat_has_its_own_lock =
+        file.try_clone().and_then(|it| std::thread::Builder::new().spawn(move || it.lock()));
+}
+
 #[cfg(test)]
-mod tests;
+pub mod tests;

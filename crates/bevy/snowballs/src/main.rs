@@ -12,7 +12,9 @@ use std::path::{Path, PathBuf};
 
 use bevy::prelude::*;
 use skidline_bevy::{RollbackGame, Session, SessionEvent};
-use skidline_net::{DataFolder, Player, RosterFile, draw_first_life, fresh_key, read_key};
+use skidline_net::{
+    DataFolder, Player, RosterFile, bind_seat, draw_first_life, fresh_key, read_key,
+};
 use skidline_sync::{Config, Event, Roster, SecretKey};
 
 #[cfg(not(feature = "window"))]
@@ -32,8 +34,10 @@ fn main() -> Result {
                 std::thread::sleep(std::time::Duration::from_millis(20));
             }
             let roster = RosterFile::read(roster)?;
-            let address = roster.roster.seat_of(&key.public()).and_then(|it| roster.address(it));
-            let socket = UdpSocket::bind(address.ok_or("the roster has no address for this key")?)?;
+            let seat =
+                roster.roster.seat_of(&key.public()).ok_or("the key is not in the roster")?;
+            let address = roster.address(seat).ok_or("the roster has no address for this key")?;
+            let socket = bind_seat(&roster.roster, seat, address)?;
             race((player, commentary), key, &roster, socket, data)
         }
         _ => Err("usage: snowballs [KEY ROSTER DATA]".into()),

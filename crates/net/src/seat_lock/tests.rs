@@ -134,12 +134,33 @@ fn one_that_goes_on_beside_a_frozen_holder_keeps_the_next_waiting_before_its_fir
     let launch = || {
         let ((answer, answers), (beats, its_beats)) = (channel(), sync_channel(1));
         let places = [place.path().into()];
-        thread::spawn(move || {
-            keep(&places, "seat", true, answer, its_beats, &AtomicBool::new(false))
-        });
+        thread::spawn(move || keep(&places, "seat", true, answer, its_beats, &Passing::default()));
         answers.iter().flatten().next().unwrap().map(|_| beats)
     };
     let began = now();
     let _both = [launch().unwrap(), launch().unwrap()];
     assert!(now() - began >= FROZEN - BEAT, "the third did not wait for the second to freeze");
+}
+
+#[test]
+fn a_third_is_kept_out_as_soon_as_the_frozen_holder_has_died() {
+    let place = tempdir().unwrap();
+    // The second has not yet taken the first's file.
+    let folder = own_folder(place.path()).unwrap();
+    let second = frozen(&folder, "seat+", Duration::ZERO);
+    let (answer, answers) = channel();
+    let places = [place.path().into()];
+    thread::spawn(move || keep(&places, "seat", true, answer, channel().1, &Passing::default()));
+    let stamp = |_: &Answer| second.set_modified(SystemTime::now()).unwrap();
+    assert_eq!(answers.iter().inspect(stamp).flatten().next(), Some(Err(SeatTaken)));
+}
+
+#[test]
+fn a_first_life_knows_that_another_process_may_have_its_port() {
+    let place = tempdir().unwrap();
+    let _other = frozen(&own_folder(place.path()).unwrap(), "seat", FROZEN);
+    let ((answer, answers), places) = (channel(), [place.path().into()]);
+    let no_beats = channel().1;
+    keep(&places, "seat", false, answer, no_beats, &Passing::default()).unwrap();
+    assert_eq!(answers.recv(), Ok(Some(Ok(true))));
 }

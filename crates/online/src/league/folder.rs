@@ -14,7 +14,7 @@ use skidline_net::{
 use skidline_sync::{Bytes, PublicKey, Roster, SecretKey};
 use skidline_terminal::{say, warn};
 
-use crate::locker::{OVER, lock, on_disk, within};
+use crate::locker::{OVER, lock, lock_file, lock_when_free, on_disk, within};
 
 const CALL: &str = "call.json";
 /// A race that was called longer ago than this, and its own length, can't be running.
@@ -31,8 +31,7 @@ pub struct Folder {
     pub league: PublicKey,
     /// The folder of each race that earlier processes were called to, oldest first.
     pub races: Vec<PathBuf>,
-    /// `None` beside a process that is frozen.
-    lock: Option<File>,
+    _lock: File,
 }
 
 impl Folder {
@@ -47,13 +46,13 @@ impl Folder {
             data.join(format!("pin-{}", Bytes::<8>::of(url.trim_end_matches('/').as_bytes())));
         let (its, its_pin) = (data.to_owned(), pin.clone());
         let about_the_folder = || format!("data folder {}", data.display());
-        let (lock, key, pinned) = within(OPENING, move || {
+        let ((_lock, is_held), key, pinned) = within(OPENING, move || {
             let lock = lock(&its)?;
             let key = its.join("player.key");
             let key = if lock.is_some() { read_or_create_key(&key) } else { read_key(&key) }?;
             let pinned = if_there(&its_pin, read_text(&its_pin)).transpose();
             Ok((
-                lock,
+                lock.map_or_else(|| lock_file(&its).map(|it| (it, false)), |it| Ok((it, true)))?,
                 key,
                 pinned.map(|text| text?.trim().parse::<PublicKey>().map_err(anyhow::Error::msg)),
             ))
@@ -80,11 +79,14 @@ impl Folder {
         let races = unless_stuck(OPENING, move || list_folder(&its));
         let mut races = races.map_err(FileError::about("data folder", &path))?;
         races.retain(|it| it.file_name().and_then(|it| it.to_str()).is_some_and(is_a_races_name));
-        let folder = Folder { path, key, league, races, lock };
+        let folder = Folder { path, key, league, races, _lock };
         ensure!(
-            folder.lock.is_some() || folder.is_of_a_frozen_racer(),
+            is_held || folder.is_of_a_frozen_racer(),
             "another process is in a league with this key: give another --data"
         );
+        if !is_held {
+            lock_when_free(&folder._lock);
+        }
         Ok(folder)
     }
 

@@ -116,3 +116,41 @@ fn a_lock_that_is_there_is_not_written_to() {
     assert!(lock(folder.path()).unwrap().is_none());
     assert!(held.set_len(0).is_err(), "it is open for writing");
 }
+
+pub fn wait_until_it_is_locked(folder: &Path) {
+    let began = Instant::now();
+    while lock(folder).unwrap().is_some() {
+        assert!(began.elapsed() < 5 * PATIENCE, "nobody has taken the folder over");
+        std::thread::sleep(RETRY);
+    }
+}
+
+#[test]
+fn a_launch_beside_a_frozen_process_has_its_folder_once_that_has_ended() {
+    let race = tempfile::tempdir().unwrap();
+    let mut first = Locker::take(race.path().into(), Role::Guest, None).unwrap();
+    let player = |key: SecretKey| Player {
+        name: "Bob".into(),
+        bot: false,
+        key: key.public(),
+        address: None,
+        life: skidline_net::fresh_life(),
+    };
+    let players = [first.key.clone(), fresh_key()].map(player).into();
+    let (race_id, build) = ("frozen".into(), Default::default());
+    let card = Card { race: race_id, heat: 1, seconds: 1, build, introducer: None, players };
+    let roster = first.keep(card).unwrap().card.roster().unwrap();
+    let seat = roster.seat_of(&first.key.public()).unwrap();
+    let _frozen = SeatLock::take(&roster, seat, skidline_net::fresh_life()).unwrap();
+    let second = Locker::of_a_frozen_process(first.folder.clone()).unwrap();
+    drop(first);
+    wait_until_it_is_locked(&second.folder);
+}
+
+/// Nothing tells this `join` from that of the player who died a second later.
+#[test]
+#[should_panic = "known issue D44"]
+fn two_lost_seats_of_one_name_are_told_apart() {
+    let taken = folder_taken(Some("Bob"), &[(Some("Bob"), 0), (Some("Bob"), 1)]).unwrap();
+    assert_eq!(taken, 0, "known issue D44");
+}

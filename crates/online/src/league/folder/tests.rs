@@ -80,7 +80,9 @@ fn a_folder_that_another_process_has_opens_only_once_that_is_frozen_in_a_race() 
     save_call(&DataFolder::new(first.of("19a").unwrap()), &Signed::seal(&league, &call)).unwrap();
     assert!(open(data.path(), league.public()).is_err());
     let _frozen = SeatLock::take(&roster, roster.seat_of(&keys[0]).unwrap(), fresh_life()).unwrap();
-    open(data.path(), league.public()).unwrap();
+    let _second = open(data.path(), league.public()).unwrap();
+    drop(first);
+    crate::locker::tests::wait_until_it_is_locked(data.path());
 }
 
 #[test]
