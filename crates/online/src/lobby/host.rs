@@ -1,5 +1,6 @@
 //! The host's end of the lobby.
 
+use std::future::pending;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -92,7 +93,7 @@ async fn inform(room: &watch::Sender<Room>, connection: &Connection, door: Door)
     }
     let mut admitted = Ok(());
     room.send_if_modified(|room| {
-        admitted = room.admit(hello, door);
+        admitted = room.admit(hello, door).inspect(|()| room.ask_who_is_there());
         admitted.is_ok()
     });
     if let Err(refusal) = admitted {
@@ -101,9 +102,23 @@ async fn inform(room: &watch::Sender<Room>, connection: &Connection, door: Door)
         return Ok(());
     }
     loop {
-        let notice = changes.borrow_and_update().notice(&key);
-        send(connection, &notice).await?;
+        let (notice, round) = {
+            let room = changes.borrow_and_update();
+            (room.notice(&key), room.round())
+        };
+        let stream = send(connection, &notice).await?;
+        let take_answer = async {
+            if stream.stopped().await.is_ok() {
+                // No notice changes by it.
+                room.send_if_modified(|room| {
+                    room.take_answer(door, round);
+                    false
+                });
+            }
+            pending().await
+        };
         tokio::select! {
+            () = take_answer => {}
             changed = changes.changed() => changed?,
             _ = connection.closed() => return Ok(()),
         }
