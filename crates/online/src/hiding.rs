@@ -86,21 +86,21 @@ fn read(path: PathBuf) -> Recalled {
     }
 }
 
-/// For one whose note can't be read. It fails if the names in the folder show that only other relays were trusted.
+/// For one whose note can't be read. It fails unless the names in the folder show that this relay was trusted, or that none was.
 ///
-/// If it can't be listed, but is known to have a note, this relay's own name is looked up.
-pub fn vet_guess(data: &Path, ticket: &Ticket, has_a_note: bool) -> Result<()> {
+/// If it can't be listed, this relay's own name is looked up. A disk that says nothing vouches for no relay.
+pub fn vet_guess(data: &Path, ticket: &Ticket) -> Result<()> {
     let (relay, folder) = (ticket.relay(), data.join(ticket.secret.name()));
     let Relay::At { url, .. } = &relay else { return Ok(()) };
     let mark = folder.join(mark_of(url));
-    let list = || {
-        let names =
-            std::fs::read_dir(folder)?.flatten().filter_map(|it| it.file_name().into_string().ok());
+    let list = move || {
+        let files = skidline_net::list_folder(&folder)?.into_iter();
+        let names = files.filter_map(|it| Some(it.file_name()?.to_str()?.to_owned()));
         Ok(Vec::from_iter(names.filter(|it| it.starts_with(TRUSTED))))
     };
     let may_be_trusted = || match within(LISTING, list) {
         Ok(marks) => marks.is_empty() || marks.contains(&mark_of(url)),
-        Err(_) => !has_a_note || is_there(mark).unwrap_or(true),
+        Err(_) => is_there(mark).unwrap_or(false),
     };
     ensure!(relay.is_public() || may_be_trusted(), untrusted(url, "--relay-only --trust-relay"));
     Ok(())
