@@ -262,15 +262,24 @@ async def a_second_ticket_unhides_nobody_whose_disk_tells_nothing():
     assert not sockets(), "it has a UDP socket"
 
 
-@known_issue
+@test
 async def nor_is_its_relay_told_the_address():
     _, other_relay = await hide_and_crash()
     [note] = OUT.glob("guest/*/relay-only")
     make_mute(f"guest/{note.parent.name}")
     other = player("other", "join", other_relay, data="guest")
-    assert await other.says("Looking for the host|would learn your address") == "would learn your address", "known issue D7"
+    assert await other.says("Looking for the host|would learn your address") == "would learn your address"
     [ticket] = set(re.findall(TICKET, (OUT / "host.log").read_text()))
-    await player("again", "join", ticket, data="guest").says("In the lobby")
+    await player("again", "join", ticket, "--relay-only", "--trust-relay=http://127.0.0.1:3340", data="guest").says("In the lobby")
+
+
+@known_issue
+async def one_who_hid_rejoins_with_no_flag_though_its_disk_tells_nothing():
+    await hide_and_crash()
+    [note] = OUT.glob("guest/*/relay-only")
+    make_mute(f"guest/{note.parent.name}")
+    [ticket] = set(re.findall(TICKET, (OUT / "host.log").read_text()))
+    assert await player("again", "join", ticket, data="guest").says("In the lobby|--trust-relay") == "In the lobby", "known issue D7"
 
 
 @known_issue
@@ -305,22 +314,29 @@ async def is_back_in_time(hosting, since):
     return not is_removed()
 
 
-@known_issue
-async def a_player_far_from_its_relay_outlasts_an_outage():
-    delay = 0.15
+async def make_far(port, delay):
+    """For group 54, this port is `delay` away. Gives when each message of that group's will get there."""
+    arrivals = []
 
-    async def carry(reader, writer):
+    async def carry(reader, writer, times):
         while sent := await reader.read(65536):
+            times.append(time.monotonic() + delay)
             asyncio.get_running_loop().call_later(delay, writer.write, sent)
 
     async def far_away(reader, writer):
         # As for TCP's handshake.
         await asyncio.sleep(2 * delay)
-        its_reader, its_writer = await asyncio.open_connection("127.0.0.1", 3340)
-        await asyncio.gather(carry(reader, its_writer), carry(its_reader, writer), return_exceptions=True)
+        its_reader, its_writer = await asyncio.open_connection("127.0.0.1", port)
+        await asyncio.gather(carry(reader, its_writer, arrivals), carry(its_reader, writer, []), return_exceptions=True)
 
     await asyncio.start_server(far_away, "127.0.0.1", 3341)
-    nft("table ip far { chain out { type nat hook output priority -100; meta skgid 54 tcp dport 3340 redirect to :3341; }; }")
+    nft(f"table ip far {{ chain out {{ type nat hook output priority -100; meta skgid 54 tcp dport {port} redirect to :3341; }}; }}")
+    return arrivals
+
+
+@known_issue
+async def a_player_far_from_its_relay_outlasts_an_outage():
+    await make_far(3340, 0.15)
     hosting, _ = await race_behind_a_relay("setpriv", "--regid=54", "--clear-groups")
     since = len(hosting.text())
     nft("table ip cut { chain in { type filter hook input priority 0; meta l4proto tcp ct reply proto-src 3341 drop; }; }")
@@ -522,6 +538,18 @@ async def a_latecomer_takes_no_seat_of_one_who_had_no_card_yet():
     assert await late.says("You have seat|not true|without you") == "without you"
     assert name.read_text() == "guest"
     await player("again", "join", ticket, data="guest").says("You have seat 1")
+
+
+@test
+async def a_guest_that_crashes_in_the_lobby_and_is_back_under_a_new_name_counts_once():
+    hosting = player("host", "host", "--no-relay", "--no-link", "--players=3")
+    ticket = await hosting.says(TICKET)
+    mistyped = player("Bbo", "join", ticket, data="Bob", called="Bbo")
+    await mistyped.says("In the lobby")
+    mistyped.crash()
+    player("Bob", "join", ticket)
+    assert await hosting.says("In the lobby: host, Bob|Bots are taking") == "In the lobby: host, Bob"
+    await player("Cy", "join", ticket).says("You have seat 2")
 
 
 @test
@@ -898,6 +926,22 @@ async def a_guest_by_the_link_keeps_its_seat_while_its_new_links_open():
     assert await is_back_in_time(hosting, since)
 
 
+@known_issue
+async def a_far_guest_by_the_link_keeps_its_seat_if_it_is_back_at_the_last_moment():
+    server = await serve()
+    hosting = player("host", "host", "--no-relay", "--server", server, "--players=2", "--seconds=200")
+    guest = player("guest", "join", await hosting.says(LINK))
+    await guest.says("Racing: 7 links")
+    arrivals, since = await make_far(int(re.search(r":(\d+)", server).group(1)), 0.13), len(hosting.text())
+    guest.crash()
+    crashed = time.monotonic()
+    await asyncio.sleep(9.6)
+    Program("again", "setpriv", "--regid=54", "--clear-groups", *guest.args)
+    await until("it has called", lambda: arrivals)
+    # A slow strike can save the seat by luck. So its request, its key and a letter must also have arrived within 10.2 s.
+    assert await is_back_in_time(hosting, since) and sum(it < crashed + 10.2 for it in arrivals) >= 3, "known issue R408"
+
+
 @test
 async def a_seat_stays_for_a_rival_whose_line_takes_long_over_the_replay():
     hosting = host("--players=2", "--seconds=3")
@@ -1019,6 +1063,33 @@ async def a_frozen_guest_that_wakes_ends_no_race_for_the_launch_that_replaced_it
     await until("the first has ended", lambda: guest.poll() is not None)
     second.crash()
     assert await player("third", "join", ticket, data="guest").says("You have seat 1|Waiting for the host") == "You have seat 1"
+
+
+@test
+async def nor_does_one_that_never_hears_of_that_launch():
+    _, guest = await a_racing_guest("--seconds=200")
+    await guest.says("Racing")
+    guest.send_signal(signal.SIGSTOP)
+    # On a network of its own, so that no rival can tell of it.
+    await Program("second", "unshare", "--net", *guest.args).says("You have seat")
+    guest.send_signal(signal.SIGCONT)
+    await until("the first is back or removed", lambda: re.search("guest (came back|stayed away)", (OUT / "host.log").read_text()))
+    guest.send_signal(signal.SIGINT)
+    await until("the first has ended", lambda: guest.poll() is not None)
+    assert not list(OUT.glob("guest/*/guest-1/heat-1/over"))
+
+
+@known_issue
+async def a_launch_beside_a_woken_guest_is_told_the_truth():
+    ticket, guest = await a_racing_guest("--seconds=200")
+    await guest.says("Racing")
+    guest.send_signal(signal.SIGSTOP)
+    second = Program("second", "unshare", "--net", *guest.args)
+    await second.says("You have seat")
+    guest.send_signal(signal.SIGCONT)
+    second.crash()
+    third = player("third", "join", ticket, data="guest")
+    assert await third.says("You have seat 1|racing in this seat|without you") != "without you", "known issue D863"
 
 
 @test

@@ -14,7 +14,7 @@ A first link has none, or a race could start before it can run.
 
 ## Tests
 `a_guest_by_the_link_keeps_its_seat_while_its_new_links_open` in `.ci/strangers` holds the rejoiner's UDP back for 4.5 s.
-At 130 ms and 3% loss, a rejoin after 8 s kept its seat in 2 races of 2. One after 8.7 s kept it in 2 of 3, and without the fix in none of 3. No test shows what is left.
+At 130 ms and 3% loss, a rejoin after 8 s kept its seat in 2 races of 2. One after 8.7 s kept it in 2 of 3, and without the fix in none of 3. `a_far_guest_by_the_link_keeps_its_seat_if_it_is_back_at_the_last_moment` is expected to fail.
 
 ## Cost
 A new kind of letter, which an older introducer drops. The introducer sees the headers and lengths of those datagrams. The seat may come back and drop out again before its links are open.

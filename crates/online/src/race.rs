@@ -40,7 +40,7 @@ pub enum Exit {
     /// The race is over for its seat, and the player is there for another.
     Ready,
     Quit,
-    /// Another launch has the seat, for which the race goes on.
+    /// Another launch has the seat, or may have, and for that the race goes on.
     Replaced,
     /// It has dropped the race as in a crash, since the host has gone on to another.
     MovedOn,
@@ -76,11 +76,9 @@ pub fn run_heat(
     );
     let race =
         Race { card, roster, folder, lobby_wait: LOBBY_WAIT, called_off_at: None, is_traced };
-    let is_past = |ways: &_, player: &mut Player<Watched>, screen: &mut _| {
-        locker.key_lock.iter().for_each(|lock| player.hold(lock.clone()));
-        is_past(ways, locker, player, screen)
-    };
-    let exit = run_unless(ways, race, locker.key.clone(), life, screen, is_past)?;
+    let is_past = |ways: &_, player: &mut _, screen: &mut _| is_past(ways, locker, player, screen);
+    let key = (locker.key.clone(), locker.key_lock.clone());
+    let exit = run_unless(ways, race, key, life, screen, is_past)?;
     if exit.ends_the_race() {
         locker.close();
     }
@@ -95,18 +93,14 @@ pub fn run(
     life: Life,
     screen: &mut Screen,
 ) -> Result<Exit> {
-    let hold = |_: &Ways, player: &mut Player<Watched>, _: &mut Screen| {
-        player.hold(lock);
-        Ok(false)
-    };
-    run_unless(ways, race, key, life, screen, hold)
+    run_unless(ways, race, (key, Some(lock)), life, screen, |_, _, _| Ok(false))
 }
 
 /// As [`run`], but `is_past` has the player first. If it says so, the race is dropped as in a crash.
 fn run_unless(
     ways: &mut Ways,
     race: Race,
-    key: SecretKey,
+    (key, lock): (SecretKey, Option<SeatLock>),
     life: Life,
     screen: &mut Screen,
     is_past: impl FnOnce(&Ways, &mut Player<Watched>, &mut Screen) -> Result<bool>,
@@ -160,15 +154,16 @@ fn run_unless(
     if let Some(feed) = &mut ways.feed {
         player.observe(feed.open(card, key, &roster));
     }
+    lock.iter().for_each(|lock| player.hold(lock.clone()));
     if is_past(ways, &mut player, screen)? {
         player.abandon();
         return Ok(Exit::MovedOn);
     }
     let (mut warnings, mut is_told) = (Warnings::default(), false);
-    match &mut screen.window {
+    let pressed = match &mut screen.window {
         Some(window) => {
             scene.prompt = "ENTER  race again          ESC  quit".into();
-            window.race(player, &mut scene)?;
+            window.drive(player, &mut scene)?
         }
         None => {
             let bot = Bot::new(u64::from_le_bytes(life.0), PRESSES_PER_S);
@@ -181,8 +176,18 @@ fn run_unless(
                 news_told: 0,
                 status_told: String::new(),
             };
-            drive(player, &mut scene, &mut driver)?;
+            drive(player, &mut scene, &mut driver).map(|()| None)?
         }
+    };
+    let replaced = Verdict::of_ending(&Ending::NoQuorum(Obstacle::Replaced), &roster, &scene.names);
+    // A launch that has all of the seat's links leaves this one nobody to hear that from.
+    let was_passed_over = lock.is_some_and(|it| it.take_was_passed_over());
+    let is_replaced = matches!(&scene.stage, Stage::Over(it) if *it == replaced || was_passed_over && !it.verified);
+    if is_replaced {
+        // Its window waits only once it has let go of the folder and the key, which a later launch needs.
+        screen.last_scene = Some(Scene { prompt: "ESC  quit".into(), ..scene.clone() });
+    } else if let (Some(window), None) = (&mut screen.window, pressed) {
+        window.wait(&scene)?;
     }
     if let Some(readout) = scene.readout {
         say!("{} rollbacks, {:.2}% stalled", readout.rollbacks, readout.stall * 100.0);
@@ -207,11 +212,10 @@ fn run_unless(
         }
     }
     ways.feed.iter().for_each(Feed::see_off);
-    let replaced = Verdict::of_ending(&Ending::NoQuorum(Obstacle::Replaced), &roster, &scene.names);
-    Ok(match scene.stage {
-        Stage::Over(verdict) if verdict == replaced => Exit::Replaced,
-        _ if screen.quit.load(Ordering::Relaxed) => Exit::Quit,
-        _ => Exit::Ready,
+    Ok(match (is_replaced, screen.quit.load(Ordering::Relaxed)) {
+        (true, _) => Exit::Replaced,
+        (false, true) => Exit::Quit,
+        (false, false) => Exit::Ready,
     })
 }
 

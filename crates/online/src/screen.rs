@@ -16,6 +16,8 @@ pub struct Screen {
     pub window: Option<Window>,
     /// Raised by Ctrl-C, and by closing the window.
     pub quit: Arc<AtomicBool>,
+    /// Shown as this is dropped, until a key. So drop it after all that another launch may need.
+    pub last_scene: Option<Scene>,
     enter: Arc<AtomicBool>,
     backdrop: Scene,
     said: String,
@@ -34,7 +36,14 @@ impl Screen {
             seed: 0,
         });
         let backdrop = Scene::new(game, Seat::new(0).expect("every race has a seat 0"));
-        Ok(Screen { window, quit, enter: Arc::default(), backdrop, said: String::new() })
+        Ok(Screen {
+            window,
+            quit,
+            last_scene: None,
+            enter: Arc::default(),
+            backdrop,
+            said: String::new(),
+        })
     }
 
     /// Makes Enter in the terminal count as it does in the window.
@@ -74,5 +83,13 @@ impl Screen {
             }
         };
         Ok(key.or(self.enter.swap(false, Relaxed).then_some(Key::Start)))
+    }
+}
+
+impl Drop for Screen {
+    fn drop(&mut self) {
+        if let (Some(window), Some(scene)) = (&mut self.window, &self.last_scene) {
+            let _it_is_in_the_terminal_too = window.wait(scene);
+        }
     }
 }

@@ -140,10 +140,15 @@ impl Window {
 
     /// As [`drive`], with the player at the controls. Returns the key that ended the result screen.
     pub fn race(&mut self, player: Player<Watched>, scene: &mut Scene) -> io::Result<Key> {
+        self.drive(player, scene)?.map_or_else(|| self.wait(scene), Ok)
+    }
+
+    /// As [`race`](Window::race), but it does not wait for a key that has not been pressed yet.
+    pub fn drive(&mut self, player: Player<Watched>, scene: &mut Scene) -> io::Result<Option<Key>> {
         let mut person = Person { window: self, key: None };
         let _before_the_race = person.changes();
         drive(player, scene, &mut person)?;
-        person.key.map_or_else(|| self.wait(scene), Ok)
+        Ok(person.key)
     }
 
     fn draw(&mut self, scene: &Scene) -> io::Result<Option<Key>> {

@@ -1,0 +1,18 @@
+# R861. A woken game that never heard of its successor marked the race over
+
+**State:** fixed. **Found by:** a tester.
+
+## How it showed
+A guest by the link, or one who hid, froze and launched again. The old game woke, heard nobody, and after a minute wrote `over` into their folder. The second then crashed, `join` waited for the next race, and the player was removed, in 4 of 4.
+
+## Cause
+[R661](R661-a-woken-game-ends-the-race.md) took it that a replaced process is told so. But its successor may have all of the seat's links.
+
+## Fix
+A process that a launch has passed over during a race, by the key's lock, and that has no result, counts as replaced (`crates/online/src/race.rs`). That holds if its player closes it too, and in a league.
+
+## Tests
+`nor_does_one_that_never_hears_of_that_launch` in `.ci/strangers`.
+
+## Cost
+If the first process keeps the seat after all and ends with no result, it goes on to no next race, and the next `join` looks for that race first. With no folder for locks the bug is as it was.
