@@ -456,6 +456,21 @@ async def rivals_receipt(rig):
 
 
 @case
+async def link_without_a_paper(rig):
+    """The league lacks the link of an earlier race, of which the player has no paper. Its next start brings that back."""
+    copy = await rig.copy("--seats", 2, *QUICK)
+    race, link = await copy.race(keys(2)), {"kind": "replay", "url": "https://ann.example/replay"}
+    ann = Player(rig, copy, "ann", race.keys[0])
+    ann.keep(race, "replay-link.json", link)
+    ann.start()
+
+    async def has_it():
+        return (await copy.get(f"/v1/races/{race.id}"))[1].get("links") == [[0, link]]
+
+    await until(has_it, "the link does not come back")
+
+
+@case
 async def bad_races_in_the_outbox(rig):
     """Neither a race that the league fails on nor a damaged file keeps a later result back. The player is told of both."""
     copy = await rig.copy("--seats", 2, *QUICK)
