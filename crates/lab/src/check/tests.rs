@@ -309,6 +309,23 @@ fn promise_3_a_kill_may_take_the_last_input_lines() {
     breaks(rejoined().without(3, tail).edit(1, settled_input(300, 3, flip)), "frame 300: differs");
 }
 
+#[test]
+fn promise_3_a_power_cut_may_take_all_lines_of_a_real_process() {
+    let cut = |clock: Option<&str>| {
+        let mut race = rejoined();
+        (race.record.scenario, race.record.faults) = (None, Vec::new());
+        let trace = &mut race.record.traces[seat(3)];
+        let second = trace.iter().rposition(|it| matches!(it.entry, Entry::Start { .. })).unwrap();
+        trace.drain(..second);
+        trace[0].entry = Entry::Start { clock: clock.map(Into::into) };
+        race
+    };
+    holds(cut(Some("host")));
+    holds(cut(Some("host")).edit_all(settled_input(2, 3, flip)));
+    breaks(cut(Some("host")).edit(1, settled_input(100, 3, flip)), "frame 100: differs");
+    breaks(cut(None), "seat 3 did not sign");
+}
+
 /// One that is back at once signs frames that its forerunner has signed too, and those are the ones that count.
 #[test]
 fn promise_3_so_it_may_though_the_next_process_signs_the_same_frames() {
