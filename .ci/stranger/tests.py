@@ -1079,6 +1079,24 @@ async def nor_does_one_that_never_hears_of_that_launch():
     assert not list(OUT.glob("guest/*/guest-1/heat-1/over"))
 
 
+@test
+async def one_that_is_closed_with_nobody_to_hear_it_makes_way_for_the_next_launch():
+    link = await host("--players=2", "--seconds=200").says(LINK)
+    words = [SKIDLINE, "join", link, "--headless", "--name=guest", "--data", OUT / "guest"]
+    guest = Program("guest", "setpriv", "--regid=54", "--clear-groups", *words)
+    await guest.says("Racing")
+    guest.send_signal(signal.SIGSTOP)
+    second = Program("second", *words)
+    await second.says("Racing")
+    nft("table inet cut { chain out { type filter hook output priority 0; meta skgid 54 drop; }; }")
+    guest.send_signal(signal.SIGCONT)
+    guest.send_signal(signal.SIGINT)
+    assert await guest.says("another window|You left|Too few") == "another window"
+    await until("the first has ended", lambda: guest.poll() is not None)
+    second.crash()
+    await Program("third", *words).says("You have seat 1")
+
+
 @known_issue
 async def a_launch_beside_a_woken_guest_is_told_the_truth():
     ticket, guest = await a_racing_guest("--seconds=200")
