@@ -68,6 +68,21 @@ export async function stuckDatabase() {
   assert.match(await tab.text("#warning"), /won't keep your results/);
 }
 
+/** A tab that comes back to its race does not wait for the database. Here its patience with that never ends. */
+export async function stuckRejoin() {
+  const hosting = native("host", ["host", "--no-relay", "--players=2", "--seconds=300"]);
+  const tab = await Tab.open("Tab", await chromium(), SMALL);
+  await tab.enter(`${await hosting.says(/http:\S+#race=\S+/)}&bot`);
+  await tab.shows(1);
+  await tab.page.evaluateOnNewDocument(() => {
+    IDBFactory.prototype.open = IDBFactory.prototype.deleteDatabase = () => ({});
+    const set = setTimeout;
+    globalThis.setTimeout = (call, ms, ...more) => (ms === 4000 ? 0 : set(call, ms, ...more));
+  });
+  await tab.page.reload();
+  await tab.reaches("racing");
+}
+
 /** Known issue W257: nobody is left who has the result. */
 export async function rivalsGone() {
   const tab = await Tab.open("Tab", await chromium(), SMALL);

@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nativeGuests, nextEvening, oldTabs, secondLobby, seenAgain } from "./afterwards.mjs";
 import { setClocks, sleepers } from "./clocks.mjs";
 import { figures } from "./figures.mjs";
-import { gapStays, lateProof, rivalsGone, stuckDatabase, tabsAlone, thumb } from "./keeping.mjs";
+import { gapStays, lateProof, rivalsGone, stuckDatabase, stuckRejoin, tabsAlone, thumb } from "./keeping.mjs";
 import { links } from "./links.mjs";
 import { Record } from "./record.mjs";
 import { iceServers, lobby, upright, waysOn, wrongFile } from "./screens.mjs";
@@ -600,6 +600,7 @@ const tests = {
   rivals_gone: rivalsGone,
   late_proof: lateProof,
   stuck_database: stuckDatabase,
+  stuck_rejoin: stuckRejoin,
   ice_servers: iceServers,
   ways_on: waysOn,
   wrong_file: wrongFile,

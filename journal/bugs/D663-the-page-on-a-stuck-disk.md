@@ -15,4 +15,4 @@ A new tab waits for 10 s, which is as long as a seat is kept, and then takes a n
 `stuck_database` in `.ci/browsers`.
 
 ## Cost
-None.
+None but the wait, which [R864](R864-a-tab-waits-for-its-disk.md) spares a tab that rejoins.
