@@ -32,23 +32,23 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel, and a fault that lasts | A player who is left alone simulates each frame twice |
 | [W25. The votes of removed seats could hide from a seat that it was misled](W25-removed-seats-vouch-for-inputs.md) | fixed | None seen |
 | [W26. A player who was out, and quit in a freeze near the line, kept its place](W26-quit-while-out-in-a-freeze.md) | fixed | The result waits a window for such a quitter, and a seat that dies at the line while it is out is last |
-| [W27. Two inputs for one frame didn't void the race if their signer was out](W27-a-fork-while-suspended.md) | fixed for every cell that a peer takes in | A new part, in version 6 |
+| [W27. Two inputs for one frame didn't void the race if their signer was out](W27-a-fork-while-suspended.md) | fixed | A new part, in version 6 |
 | [W30. A divergent seat's wrong mark was cleared by the snapshot that it loaded](W30-a-loaded-snapshot-clears-a-wrong-mark.md) | fixed | Two glitches in successive intervals remove a seat that runs behind, as they do any other |
 | [W34. A new process took old reports for the state of the race](W34-old-reports-to-a-new-process.md) | fixed | A new process that hears no quorum may halt a little later |
 | [W45. A seat came back with an early clock, and a good line lost inputs](W45-back-with-an-early-clock.md) | fixed | None measured |
 | [W40. A restart could still undo a settled frame](W40-a-restart-undoes-a-settled-frame.md) | fixed | [R22](R22-new-process-may-not-halt.md) is a little wider |
 | [X10. One glitch in a duel left no result](X10-glitch-in-a-duel.md) | fixed | A cheat in a duel can have its rival simulate each frame twice |
-| [W46. One liar kept a quitter's seat](W46-a-liar-keeps-an-absent-seat.md) | fixed while the liars and the absent player are together a minority. Open among three and four, and where a race has shrunk far | [Version 6](../version-6.md) |
+| [W46. One liar kept a quitter's seat](W46-a-liar-keeps-an-absent-seat.md) | fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter whose line is good, and open for a seat that is dead or cut off | [Version 6](../version-6.md) |
 | [W47. Liars who left together could remove an honest seat](W47-leavers-outvote-the-rest.md) | fixed | [Version 6](../version-6.md) |
 | [W204. In Bevy, a second race ran on the first race's level](W204-bevy-last-level-stays.md) | fixed | Two games that run at once run `RollbackStartup` at each change of turn |
 | [W205. One liar's frame let a quitter keep its place](W205-a-liar-dates-a-quit.md) | fixed | Where too few honest seats report, a quit is dated by the frames that its own peer has decided |
 | [W206. Among three, one glitch and one cheater gave the wrong winner](W206-a-glitch-in-a-finishers-record.md) | fixed | Among three, a seat that leaves after someone has crossed the line stays until the next checkpoint, or the finish, and a rerun |
 | [W207. Seats 8 to 11 could sign two inputs while out, and void nothing](W207-a-fork-of-a-high-seat.md) | fixed | None for eight seats or fewer |
-| [W208. A busy button swallowed the others' presses](W208-a-wheel-swallows-presses.md) | fixed, but for one button at over 30 presses a second | While the queue is full, a press can share a frame with one of another button that came before it, or pass it |
+| [W208. A busy button swallowed the others' presses](W208-a-wheel-swallows-presses.md) | fixed | While the queue is full, a press can share a frame with one of another button that came before it, or pass it |
 | [W209. In Bevy, rollbacks made final messages of what never happened](W209-bevy-phantom-messages.md) | fixed | An observer can no longer give a restored entity an unregistered component |
 | [W210. In Bevy, a clone took over its original](W210-bevy-clone-takes-the-copy.md) | fixed | None |
 | [W211. Beside `rulings.json`, `replay` exited with 0 for damaged files](W211-replay-hides-a-bad-file.md) | fixed | None known |
-| [W253. A duellist whose game hung signed a false place](W253-a-hung-duellist-takes-a-word.md) | fixed for its rival's place, and open for its own | A duellist who leaves waits for its rival's game to come back |
+| [W253. A duellist whose game hung signed a false place](W253-a-hung-duellist-takes-a-word.md) | fixed | A duellist who leaves waits for its rival's game to come back |
 | [W254. A result that could not be read was taken for none, and a past race for a new one](W254-a-read-error-passes-for-absence.md) | fixed | None known |
 | [W257. A tab said "No result" of a race that had one](W257-a-tab-misses-the-result.md) | fixed, for as long as any rival is there | A tab on its result keeps one socket to a standing server for as long as it is open |
 | [W259. A spectator who reloaded was told "No result"](W259-a-spectator-reloads.md) | fixed | None |
@@ -56,7 +56,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W268. A restarted game was told that it had signed input 0 for old frames](W268-told-of-inputs-it-never-gave.md) | fixed | None |
 | [W312. Paused virtual machines rank those who waited last](W312-paused-machines.md) | fixed if the date shows the pause, and open if no clock does | One more reading of a clock in each call |
 | [W313. One glitch that repeats removes a player whose state is big](W313-a-glitch-in-a-big-state.md) | fixed in part | A repair hashes its own state once more |
-| [W314. Two restarts undid frames that the dead had settled](W314-two-restarts-undo-frames.md) | fixed, but beside leavers | A result is given up for safety |
+| [W314. Two restarts undid frames that the dead had settled](W314-two-restarts-undo-frames.md) | fixed, but beside new processes that have given no word | A result is given up for safety |
 | [W315. A liar hid a standstill, and the seat that gave up was last](W315-a-paced-backlog.md) | fixed | After a long standstill, a seat that is out won't time out one that it has not heard since |
 | [W420. Liars could hide a standstill from a new process](W420-liars-hide-a-wait.md) | fixed | With so few reports, a liar or a clock that has jumped can make a new process withhold its vote on a time-out |
 | [W421. A seat that was out at the finish, and dead before it, kept its place](W421-dead-before-the-finish.md) | fixed | None if the seat votes on the last frame |
@@ -67,6 +67,8 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W622. `replay` called an honest seat's inputs forged](W622-replay-accuses-an-honest-seat.md) | fixed | None |
 | [W624. Three liars of five could time out an honest seat](W624-most-of-a-shrunken-race-accuse.md) | fixed, and never released | W46 is open again where a race has shrunk far, as from eight to six or five |
 | [W667. A page that drew slowly merged taps into holds](W667-a-slow-page-merges-taps.md) | fixed | None |
+| [W820. Loose claims made memory grow, and the bound on that lost halves of proofs](W820-a-bound-on-memory-loses-half-a-proof.md) | fixed, and never released | One more allocation for each claim |
+| [W901. `replay` of several folders ran past its rulings, to a state that nobody had](W901-replay-ran-past-its-rulings.md) | fixed | `Rulings::run` wants the writer's own file first |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
 
@@ -78,7 +80,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D4. A rival panics a seat's WebRTC, and a spectator kills a feed or stalls its racer](D4-rival-panics-webrtc.md) | fixed, for native seats | A thread for each racer who feeds, and up to a beat before a spectator's ask is read |
 | [D5. A host fork-bombs its guests, and one guest ends the lobby for all](D5-host-forks-guest.md) | fixed | None for an honest lobby |
 | [D6. A host shows each guest another "verified" winner](D6-host-swaps-names.md) | fixed | A race's name is 35 letters longer |
-| [D7. A player who hid its address reveals it by the documented rejoin](D7-rejoin-reveals-address.md) | fixed, but for a data folder that tells nothing at all | Everyone who uses that ticket with that data folder hides from then on |
+| [D7. A player who hid its address reveals it by the documented rejoin](D7-rejoin-reveals-address.md) | fixed. One whose data folder tells nothing at all is refused, unless the relay is public | Everyone who uses that ticket with that data folder hides from then on |
 | [D8. A stranger fills the introducer, drowns a lobby, or aims a feed at others](D8-introducer-and-feed.md) | fixed, but for a first datagram, which has no fix | A racer reads about 26 spectators' asks a second through the introducer, where it read 50, so a crowd finds its places more slowly |
 | [D8. A stranger fills the memory of anyone who races over iroh](D8-unread-streams-over-iroh.md) | fixed | A lobby's stream carries at most 256 KiB in a round trip, far more than it needs |
 | [D9. A game with no vsync, or a `free` from a callback, hangs its player](D9-a-player-hangs.md) | fixed | A game gets at most 10,000 refreshes a second |
@@ -133,7 +135,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed | None |
 | [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed in part: for one who hides | The two can't race together, not even one who hides only because its disk says nothing ([D7](D7-rejoin-reveals-address.md)) |
 | [D84. A lost punch leaves a link on the relay for a minute](D84-a-lost-punch.md) | fixed |  |
-| [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed, but a guest who crashes in the lobby and is back under a new name counts twice | One who comes back under another name, or mistypes it, is told that the race has started, and must try again in time |
+| [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed | One who comes back under another name, or mistypes it, is told that the race has started, and must try again in time |
 | [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | fixed in part: for a server that refuses calls at once, or whose front answers for it | In Firefox, one `HEAD` request for each endpoint, and two a second in a long outage |
 | [D87. A host whose tab has long been hidden loses its guests if its address changes](D87-a-hidden-host-moves.md) | fixed | One more turn of the switchboard a second |
 | [D90. While a game hung, a stranger's junk filled its memory](D90-junk-fills-a-hung-games-memory.md) | fixed | A short lock between a player's two threads |
@@ -168,7 +170,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D308. A seat that forged source addresses aimed its rivals' uplinks at anyone](D308-a-forged-source-aims-the-uplinks.md) | fixed | A seat on a new address is answered one round trip later |
 | [D317. A result that the disk refused was never handed in](D317-an-unsaved-result-is-not-handed-in.md) | fixed | Such a paper stays in memory until the process ends |
 | [D318. The page's kept races were out of reach once `host` had ended](D318-kept-races-out-of-reach.md) | fixed | None |
-| [D320. A slow disk lost a record or a spectator's result, and a pause misfiled results](D320-a-slow-disk-loses-a-paper.md) | fixed, but a mover that is stopped or killed can still misfile a replay or a receipt, as in 6 of a tester's 400 takeovers | A long line on standard error |
+| [D320. A slow disk lost a record or a spectator's result, and a pause misfiled results](D320-a-slow-disk-loses-a-paper.md) | fixed, but on Windows only for a mover that is killed | A long line on standard error |
 | [D321. Strangers can fill the introducer, or starve a feed](D321-strangers-fill-the-introducer-or-a-feed.md) | open |  |
 | [D324. Lengths show each press, a stolen key opens old captures, and a name can look like another's](D324-what-encryption-and-names-leave-open.md) | open |  |
 | [D333. The next race starts with a newcomer in a regular's place](D333-a-newcomer-takes-a-regulars-place.md) | fixed | If a regular has gone for good, the host must start the race, even if a newcomer has come |
@@ -187,14 +189,17 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D506. In the window, the button stuck when the focus went](D506-the-button-sticks.md) | fixed | None |
 | [D507. A host who held Enter began the next race without its guests](D507-a-held-enter.md) | fixed | None |
 | [D508. Some of the page's messages mislead](D508-messages-that-mislead.md) | fixed | None |
-| [D623. One replay with zeros in it stopped `replay`](D623-zeros-in-a-replay.md) | fixed, but for zeros in the first block, which still give status 2 | None |
-| [D660. In C#, a second `Dispose` or `Abandon` crashed the process](D660-a-second-dispose-crashes.md) | fixed | None |
-| [D663. On a stuck disk the page never loaded, and never said that a result is not kept](D663-the-page-on-a-stuck-disk.md) | fixed | None |
+| [D623. One replay with zeros in it stopped `replay`](D623-zeros-in-a-replay.md) | fixed | None |
+| [D660. In C#, a second `Dispose` or `Abandon` crashed the process](D660-a-second-dispose-crashes.md) | fixed | `Dispose` can throw, once the peer is gone |
+| [D663. On a stuck disk the page never loaded, and never said that a result is not kept](D663-the-page-on-a-stuck-disk.md) | fixed | None but the wait, which [R864](R864-a-tab-waits-for-its-disk.md) spares a tab that rejoins |
 | [D664. The page saved no late proof](D664-the-page-drops-a-late-proof.md) | fixed | None |
-| [D680. A restarted player's record can be one checkpoint old](D680-a-record-lacks-its-last-standings.md) | open | None |
+| [D680. A restarted player's record can be one checkpoint old](D680-a-record-lacks-its-last-standings.md) | fixed | None |
 | [D700. A stranger had a spectator call an honest feed a liar](D700-an-honest-feed-is-called-a-liar.md) | fixed | Such a spectator loads a snapshot that it could have done without |
 | [D704. `peer --trace` added to a key or a result](D704-a-trace-spoils-a-key.md) | fixed | None |
 | [D705. On a stuck disk, handing in failed though the league had confirmed the paper](D705-a-stuck-disk-hides-a-receipt.md) | fixed | None |
+| [D823. Every probe was answered](D823-every-probe-was-answered.md) | fixed, and never released | None |
+| [D863. Beside a woken game, `join` after a crash is refused, and the seat is out for over 10 s](D863-a-launch-beside-a-woken-game.md) | open | None |
+| [D902. After a split, the duellist who was left alone saved no state](D902-the-last-duellist-drops-its-state.md) | fixed | None |
 
 ## The league
 
@@ -262,11 +267,11 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L273. The documented backup and restore of SQLite failed the second time](L273-backups-fail-the-second-time.md) | fixed | None |
 | [L301. The order of a proof and a result changed a rating](L301-the-order-of-two-papers.md) | fixed | None |
 | [L316. A friend's void gave an early leader the win](L316-a-friends-void.md) | fixed for the win and the gain, and open for a defeat that is forestalled | An honest leader gains nothing from a race that a stranger voids |
-| [L319. A restore unrates an abandoned race for good](L319-a-restore-unrates-a-race.md) | open |  |
+| [L319. A restore unrates an abandoned race for good](L319-a-restore-unrates-a-race.md) | open, and has no fix while a seat is silent | None |
 | [L322. The pages of a large league are slow](L322-slow-pages.md) | open |  |
 | [L325. A database can't be named by two hosts, and no load is shed after an outage](L325-two-hosts-and-no-shedding.md) | open |  |
 | [L328. The league matches players across the world](L328-matched-across-the-world.md) | open |  |
-| [L440. A restore lost confirmed links for good](L440-a-restore-loses-links.md) | fixed for a player who has a paper of the race | One more request for each link and paper |
+| [L440. A restore lost confirmed links for good](L440-a-restore-loses-links.md) | fixed | One more request for each link and paper |
 | [L441. A league's `start_by` could overflow its client](L441-start-by-overflows.md) | fixed | None known |
 | [L444. `--league-cert` with the league's own certificate left `join` waiting for ever](L444-the-leagues-own-certificate.md) | fixed | A certificate that is given itself is trusted whatever its names and dates |
 | [L445. A first `join` with no `--league-key` ended in an outage](L445-a-first-join-ends-in-an-outage.md) | fixed | None known |
@@ -274,12 +279,15 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L461. A void's cheater kept its team's gain if a record was rated first](L461-a-voids-cheater-keeps-its-teams-win.md) | fixed | None |
 | [L462. A race that had been undone counted itself as a later race](L462-an-undone-race-ages-itself.md) | fixed | None |
 | [L463. Behind nginx, one client's refused bodies took every copy from everyone](L463-refusals-take-copies-out.md) | fixed | Such a sender keeps its connection for that long |
-| [L464. On PostgreSQL's Unix socket, one paused copy stopped all matching](L464-a-paused-copy-on-a-unix-socket.md) | fixed | Every copy reads the queue ten times a second |
-| [L465. With PgBouncer's default pool, two copies shut out the backup](L465-pgbouncers-pool.md) | open |  |
-| [L701. A database that refused results left the race to its quitter's record](L701-a-refused-paper-is-no-outage.md) | fixed, but for `/health` | After one such failure, no race that was under way is rated by standings while a quorum is silent |
+| [L464. On PostgreSQL's Unix socket, one paused copy stopped all matching](L464-a-paused-copy-on-a-unix-socket.md) | fixed | Every copy reads the queue ten times a second, and `pg_stat_activity` every 2 s |
+| [L465. With PgBouncer's default pool, two copies shut out the backup](L465-pgbouncers-pool.md) | open | None |
+| [L701. A database that refused results left the race to its quitter's record](L701-a-refused-paper-is-no-outage.md) | fixed | After one such failure, no race that was under way is rated by standings while a quorum is silent |
 | [L702. The backup replaced the last dump with an empty one](L702-an-empty-dump.md) | fixed | Old dumps pile up until they are moved |
 | [L703. A restore lost a confirmed copy's signatures unnoticed](L703-signatures-lost-in-a-restore.md) | fixed | Receipts of one result can differ in their folio |
-| [L706. A player can make a batch fail, which counts as an outage](L706-a-player-makes-an-outage.md) | open | None |
+| [L706. A player could make a batch fail, which counts as an outage](L706-a-player-makes-an-outage.md) | fixed | One more statement in a batch that has a race with papers |
+| [L880. A clock that was set back was taken for a database that had gone back](L880-a-clock-set-back-was-a-rewind.md) | fixed | A rewind in the very second in which a clock is set back is not noticed by the note |
+| [L881. A hearing that ended just after the proxy had died rated the race by its quitter's record](L881-a-hearing-ends-after-the-proxy-has-died.md) | fixed | In a quiet league such a hearing lasts until the next request |
+| [L882. One copy turned results away, and another rated the race by its quitter's record](L882-one-copy-cut-off.md) | fixed, unless that copy dies before it reaches the database again | An index of the abandoned races |
 
 ## No result, or a player is kept out
 
@@ -330,7 +338,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R302. A relay's death has its players ranked last](R302-a-relays-death-removes-its-players.md) | fixed wherever there is a second relay, as there is by default | [That of detours](../detours.md#what-it-costs) |
 | [R303. Among three, a restarted seat that loses a link costs the result](R303-a-restart-loses-a-link.md) | fixed, unless the link is cut both ways | None that was measured |
 | [R305. A crash just as a new process is admitted costs the result](R305-a-crash-at-an-admission.md) | open | None |
-| [R309. Seats that are all back on new addresses never find each other](R309-all-have-moved.md) | open | None |
+| [R309. Seats that are all back on new addresses never find each other](R309-all-have-moved.md) | fixed for a seat that is back with its data folder, if a rival is still where it last heard it | One small write for each move, which nothing waits for |
 | [R323. Liars can stall a race, mostly uncharged](R323-liars-stall-the-race.md) | open |  |
 | [R326. A polite leave shrinks the race, and a later crash costs the result](R326-a-leave-and-a-later-crash.md) | open, with an argument that it has no fix | None |
 | [R327. An upload at home puts a player out for as long as it lasts](R327-an-upload-at-home.md) | fixed for a round trip of up to 567 ms | The seat is still out for about 3 s |
@@ -353,8 +361,14 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R661. A frozen game that woke marked the race over for the launch that had replaced it](R661-a-woken-game-ends-the-race.md) | fixed | None |
 | [R662. Native seats leaked TURN allocations, until nobody had a relay](R662-turn-allocations-leak.md) | fixed | A first link through TURN opens two round trips to that server later |
 | [R665. With the server dead, two new addresses in a few seconds removed a guest by the link](R665-two-new-addresses.md) | fixed | Where there are several paths, the end of an outage can be noticed a second later |
-| [R666. In C, a launch beside a frozen game failed on its port](R666-a-frozen-game-keeps-the-port.md) | fixed, unless only the first port can be reached | A port that a router forwards is not the new one |
-| [R707. Among twelve on thin lines, a rejoiner gives up and is removed](R707-a-long-fetch-among-twelve.md) | open | None |
+| [R666. In C, a launch beside a frozen game failed on its port](R666-a-frozen-game-keeps-the-port.md) | fixed, unless only the first port can be reached and the frozen game is never ended | A port that a router forwards is not the new one |
+| [R707. Among twelve on thin lines, a rejoiner gives up and is removed](R707-a-long-fetch-among-twelve.md) | fixed | A peer that never catches up stays for as long as the race moves |
+| [R821. A process took its own lock for a frozen one's](R821-a-process-takes-its-own-lock-for-a-frozen-one.md) | fixed, and never released | None |
+| [R822. A seat that wrote from several ports was followed only by luck](R822-only-the-last-probe-was-answered.md) | fixed, and never released | None |
+| [R840. A returning seat's old blame benched a steady one](R840-late-blame.md) | fixed | What a seat waits while it is out is charged to nobody |
+| [R861. A woken game that never heard of its successor marked the race over](R861-a-woken-game-that-hears-nobody.md) | fixed | If the first process keeps the seat after all and ends with no result, it goes on to no next race, and the next `join` looks for that race first |
+| [R862. A replaced game whose window was left open barred every later `join`](R862-a-replaced-window-keeps-the-folder.md) | fixed | None |
+| [R864. A tab that had its key waited 4 s for a slow disk, and was removed](R864-a-tab-waits-for-its-disk.md) | fixed, for a tab that reloads or comes back from another page | Over plain `http` with a slow disk, it may miss a tab that has taken the seat over and frozen, all within those 10 s |
 
 ## The checks
 
@@ -375,3 +389,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [C511. The gate's output hid what had failed, and two lanes could take one port](C511-the-gate-hid-its-failures.md) | fixed | A run that fails takes as long as one that passes |
 | [C512. The model's rare mutants hang on their seeds](C512-rare-mutants-hang-on-seeds.md) | fixed in part | None |
 | [C513. The audit flagged a latecomer's vote](C513-a-latecomers-vote.md) | fixed | None |
+| [C841. Three new excuses of the checker were too wide](C841-three-wide-excuses.md) | fixed | None |
+| [C860. A test of the C binding demanded a draw that a pause of its own process spoils](C860-a-draw-by-luck.md) | fixed | None |
+| [C900. The audit blamed the library for inputs that a busy machine had held up](C900-the-audit-blamed-a-busy-machine-on-the-library.md) | fixed | None |
+| [C903. A trace that a power cut had emptied was taken for a broken promise](C903-a-lost-trace-was-a-broken-promise.md) | fixed | Such a seat's early inputs are not compared with what it signed, unless the replays have them |
