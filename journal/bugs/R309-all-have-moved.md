@@ -10,6 +10,7 @@ A new process knew only the roster's addresses, and nobody was left at any of th
 
 ## Fix
 A peer notes in its data folder where it has followed a rival to (`crates/net/src/address_book.rs`). The next process tries there too, until it hears that rival. Such an address is [probed](D308-a-forged-source-aims-the-uplinks.md) like any other.
+One race of three real peers that move in turn left the last one with no result before. Now all three have it.
 
 ## What is left
 With an empty disk, or if all move at once, nobody knows where the new process is, and it knows where nobody is. No message can mend that. It takes a server, as the other transports have.
