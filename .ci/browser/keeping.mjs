@@ -81,6 +81,13 @@ export async function stuckRejoin() {
   });
   await tab.page.reload();
   await tab.reaches("racing");
+  // As after a crash, when it has left no word.
+  const waits = await tab.page.evaluate(async () => {
+    const { findLocker } = await import("./locker.js");
+    const found = findLocker(new URLSearchParams(location.hash.slice(1)).get("race")).then(() => false);
+    return Promise.race([found, new Promise((resolve) => setTimeout(resolve, 1500, true))]);
+  });
+  assert(waits, "known issue R864 is gone, so take it out of the README");
 }
 
 /** Known issue W257: nobody is left who has the result. */

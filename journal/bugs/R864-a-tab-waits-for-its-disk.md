@@ -15,7 +15,7 @@ A tab that goes away from a race notes that in its session storage. If it is bac
 A tab that has crashed still waits, since only the database has its newest card.
 
 ## Tests
-`stuck_rejoin` in `.ci/browsers`.
+`stuck_rejoin` in `.ci/browsers`. Its end expects what is left.
 
 ## Cost
 Over plain `http` with a slow disk, it may miss a tab that has taken the seat over and frozen, all within those 10 s.
