@@ -27,8 +27,16 @@ A whole minority of liars can keep a seat that is dead or cut off, as one can am
 - **It can't stop friends.** A liar with the quitter's key signs whatever is asked for, and the run is then that of a player who stays and idles, and has that place by right.
 - **No count of marks tells the cases apart.** Among four, two say unheard and one heard both when one liar shields a quitter and when two accuse a rival. To believe the two would let a team remove its opponent, which cheaters have a reason to do.
 
-So the most to be had is no result in place of this one, and only where the quitter is honest. A voter could refuse a finish until it has itself heard each seat that was out. Then one liar that is out denies any result of three or four, by
-showing itself to one voter alone, and so does an honest seat with one link that dies after the finish. To prevent that, only signed and dated signs of life could count, which times out an honest seat that is deaf or has no clock yet. Neither was built. **That refusal is the fix left to try**, since no result is better than this one.
+So the most to be had is no result in place of this one. That was built: a voter refused the finish while it did not itself hear a member that had been out at the last frame. Each race ran on 10 seeds.
+
+| race | faulty, of four | as it is | with the refusal |
+|---|---|---|---|
+| `a-death-and-a-liar-among-four` | two | 6 results in which the dead seat is not last | none such |
+| `a-liar-that-is-out-shows-itself-to-one` | one | a result | no result in 10 |
+
+Two voters see the same in both races, so no rule of theirs can refuse the one and not the other. The refusal lets any one loser of three or four deny the result that an honest, timely quorum is promised, and the league would then rate
+the dead seat's coasting kart by the standings all the same. So it was left out.
+The third voter could be made to count only signed and dated signs of life, which it can pass on. But that times out an honest seat that is deaf or has no clock yet, a wrong answer with no liar at all.
 
 ## Tests
 The W46 rows of `crates/lab/tests/bugs/table.rs`. The model's `out_at_the_finish` draws the liars and who races, for 3 to 12 seats, with mutants for a quorum, a majority and `m` marks.

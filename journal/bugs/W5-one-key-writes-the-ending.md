@@ -26,5 +26,9 @@ Recording the frame at which a seat finished: the last member would give itself 
 let a hung game do so, and a tester had the winner last again, with two games of three hung.
 The third let a hung game second anyone, and one liar of three then had the winner last in 6 of 12 real races.
 
-## Left to try
-From a review. A payload that one key has signed could count as unproved until a replay confirms it.
+## Why the payload has no fix
+A verifier has the roster and the file, and no physics. The true payload and a false one differ only in bytes that the one key signs, and the others had gone before the last frame, which the payload is of.
+So any rule that takes an honest last player's payload takes a false one too. The only other rule is to take none, which would lose the times of every duel whose loser quits, and break each game that reads them.
+
+A review proposed to call such a payload unproved until a replay confirms it. That is a label and changes no answer: `verify` says already how many keys a result rests on, and `replay` rejects a false payload.
+`the_last_member_cannot_write_a_payload_of_its_own` in `crates/lab/tests/holes.rs` is expected to fail.
