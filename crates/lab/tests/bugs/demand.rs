@@ -69,6 +69,8 @@ pub enum Demand {
     Replays(usize),
     /// The checker finds nothing.
     Checked,
+    /// It finds nothing with these words.
+    NotFlagged(&'static str),
 }
 
 impl Demand {
@@ -206,10 +208,15 @@ impl Demand {
                     Replayed::check(&record.roster, &result, &files, Skidline::from_rules);
                 replayed.err().map(|problem| problem.to_string())
             }
-            Demand::Checked => race.report.verdict.violations.first().map(|it| it.to_string()),
+            Demand::Checked => violation(race, ""),
+            Demand::NotFlagged(words) => violation(race, words),
         }
         .map(|how| format!("seed {}: {self:?}: {how}", race.plan.seed.0))
     }
+}
+
+fn violation(race: &Race, words: &str) -> Option<String> {
+    race.report.verdict.violations.iter().map(ToString::to_string).find(|it| it.contains(words))
 }
 
 fn seat(index: usize) -> Seat {

@@ -8,11 +8,25 @@ use skidline_lab::figures::Figure::{self, LagMedianFrames, SkipPercent, StallPer
 use crate::demand::Demand::{self, *};
 use crate::race::Reproducer;
 
+const LOSES_AN_INPUT: &str = "lost an input, though steady";
+const IS_PUT_OUT: &str = "was put out, though steady";
+const TAKES_A_DELAY: &str = "took a longer delay, though steady";
+const STAYS_OUT: &str = "after it could have raced again";
+const IS_NOT_REMOVED: &str = "yet not removed";
+
 /// How each of the races falls short on the first seed on which it does, unless one of them never does.
 fn flaws(races: &[(&str, Demand)]) -> Option<Vec<String>> {
     let flaw = |&(name, demand): &(&str, Demand)| {
         let reproducer = Reproducer::load(name);
-        let flaw_of = |index| demand.flaw(&reproducer.run(index));
+        assert!(!matches!(demand, Checked), "{name} must name the violation that it expects");
+        let flaw_of = |index| {
+            let race = reproducer.run(index);
+            if !matches!(demand, OneResult | SettledIsFinal) {
+                let worse = [OneResult, NobodyFramed].iter().find_map(|it| it.flaw(&race));
+                assert_eq!(worse, None, "{name} shows another bug than its own");
+            }
+            demand.flaw(&race)
+        };
         if let Some(seeds) = crate::seeds_asked_for() {
             println!("{name}: {} of {seeds} fail", (0..seeds).filter_map(flaw_of).count());
         }
@@ -76,12 +90,12 @@ known! {
     a_liar_in_a_duel_gets_no_glitch_into_the_result, "known issue W24":
         "glitch-and-a-liar-in-a-duel" => Replays(0);
     a_seat_with_slow_physics_loses_no_input_to_its_repair, "known issue R8":
-        "repair-at-30-hz" => Checked;
+        "repair-at-30-hz" => NotFlagged(LOSES_AN_INPUT);
     a_flood_silences_no_line, "known issue X9":
         "flood-fills-a-downlink" => Races(0, 75);
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
         "new-process-hears-too-few" => ResultFor(&[1]),
-        "one-of-three-stops-as-another-is-let-in" => Checked;
+        "one-of-three-stops-as-another-is-let-in" => NotFlagged(IS_NOT_REMOVED);
     the_leave_of_the_only_go_between_costs_no_result, "known issue D83":
         "the-only-go-between-leaves" => ResultFor(&[1, 4]);
     a_leave_beside_three_liars_costs_no_result, "known issue R3":
@@ -89,7 +103,7 @@ known! {
     a_quit_while_out_and_a_death_at_the_finish_cost_three_no_result, "known issue R3":
         "quits-while-out-and-a-crash-at-the-finish" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
-        "a-death-and-three-clocks-that-jump" => Checked;
+        "a-death-and-three-clocks-that-jump" => NotFlagged(IS_NOT_REMOVED);
     a_restart_beside_a_liar_of_four_costs_no_result, "known issue R22":
         "restart-beside-a-liar-of-four" => ResultFor(&[0]);
     a_liar_whose_word_a_new_process_cannot_match_costs_no_result, "known issue R22":
@@ -99,27 +113,27 @@ known! {
         "a-stall-every-four-seconds" => Races(3, 50);
     #[ignore = "takes many seconds"]
     a_deaf_seat_among_twelve_with_sticks_gives_nobody_a_longer_delay, "known issue R643":
-        "twelve-sticks-and-a-deaf-seat" => Checked;
+        "twelve-sticks-and-a-deaf-seat" => NotFlagged(TAKES_A_DELAY);
     no_seat_is_too_far_to_pass_its_probation, "known issue R7":
-        "probation-on-a-far-clumpy-line" => Checked;
+        "probation-on-a-far-clumpy-line" => NotFlagged(STAYS_OUT);
     a_far_duel_keeps_its_pace, "known issue W17":
         "a-duel-at-180-ms" => AtMost(StallPercent, 18.0);
     slow_physics_among_three_outlasts_a_death, "known issue W24":
         "slow-physics-among-three" => AtMost(StallPercent, 5.0);
     a_glitch_beside_a_liar_of_three_costs_no_later_input, "known issue W24":
-        "a-slow-repair-beside-a-liar-of-three" => Checked;
+        "a-slow-repair-beside-a-liar-of-three" => NotFlagged(LOSES_AN_INPUT);
     physics_that_is_wrong_twice_running_stays_out_of_the_result, "known issue W24":
         "wrong-twice-at-the-finish" => Replays(0);
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
-        "put-out-among-three" => Checked;
+        "put-out-among-three" => NotFlagged(IS_PUT_OUT);
     withholders_at_the_start_put_no_steady_seat_out, "known issue R8":
-        "put-out-at-the-start-among-withholders" => Checked;
+        "put-out-at-the-start-among-withholders" => NotFlagged(IS_PUT_OUT);
     a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":
-        "downlink-stays-full" => Checked;
+        "downlink-stays-full" => NotFlagged(LOSES_AN_INPUT);
     a_seat_that_relays_over_a_thin_uplink_gets_back_in, "known issue R10":
-        "relay-behind-a-long-queue" => Checked;
+        "relay-behind-a-long-queue" => NotFlagged(STAYS_OUT);
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
-        "thin-far-uplinks" => Checked;
+        "thin-far-uplinks" => NotFlagged(IS_NOT_REMOVED);
     a_quorum_that_is_linked_through_a_full_uplink_gets_a_result, "known issue R10":
         "quorum-behind-a-full-relay" => ResultFor(&[0]);
     a_rival_makes_no_screen_skip_with_a_short_input_delay, "known issue W17":
@@ -145,11 +159,11 @@ known! {
     two_gaps_at_once_freeze_nobody_else, "known issue R331":
         "two-gaps-at-once" => AtMost(Figure::BystanderFreezeMs, 100.0);
     a_far_seat_takes_no_longer_delay_for_its_neighbours, "known issue R8":
-        "far-beside-a-poor-neighbour" => Checked,
-        "far-once-its-neighbours-have-gone" => Checked;
+        "far-beside-a-poor-neighbour" => NotFlagged(TAKES_A_DELAY),
+        "far-once-its-neighbours-have-gone" => NotFlagged(TAKES_A_DELAY);
     steady_seats_among_twelve_take_no_longer_delay, "known issue R10":
-        "two-of-twelve-return-beside-liars" => Checked,
-        "twelve-on-thin-lines" => Checked;
+        "two-of-twelve-return-beside-liars" => NotFlagged(TAKES_A_DELAY),
+        "twelve-on-thin-lines" => NotFlagged(TAKES_A_DELAY);
     two_liars_do_not_freeze_the_race_at_will, "known issue R323":
         "bait" => AtMost(StallPercent, 10.0);
 }
