@@ -11,9 +11,11 @@ With one held for 600 ms and the other for 300 ms, the rival printed just what i
 That the machine did so in the gate is inferred from that: nothing measured it.
 
 ## Fix
-The test measures how long each seat's threads were held up. One that was late by under 250 ms in all may lose no frame, where 24 passed before. The draw must be just what the distances say.
+The test measures how long the machine held each seat up: by a bare sleep between refreshes, by the time that its threads waited for a core, and by the time that was stolen from one.
+One that was late by under 250 ms in all may lose no frame, where 24 passed before. The draw must be just what the distances say.
 
 ## What failed
+At first it timed whole refreshes and ticks. A review found that a library which blocks would then excuse itself.
 Holding up one seat alone at the kill, for up to 2.2 s, cost it no frame in 36 races. Nor did 30 races at once on 8 cores.
 
 ## Tests

@@ -117,13 +117,25 @@ fn address(port: u16) -> SocketAddr {
     ([127, a + 1, b, c], port).into()
 }
 
-/// Sends the time since it was last called.
-fn stopwatch(laps: Sender<Duration>) -> impl FnMut() {
-    let mut last = Instant::now();
-    move || laps.send(std::mem::replace(&mut last, Instant::now()).elapsed()).unwrap()
+/// Sends for how long its thread has waited for a core since the last call. To block or to spin adds nothing to that.
+fn starvation(holds: Sender<Duration>) -> impl FnMut() {
+    let mut last = 0;
+    move || {
+        let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+        let waited = counts.split(' ').nth(1).map_or(last, |it| it.parse().unwrap());
+        holds.send(Duration::from_nanos(waited - std::mem::replace(&mut last, waited))).unwrap();
+    }
 }
 
-/// Also gives for how long in all the machine held its threads up beyond the input delay.
+/// For how long the host of a virtual machine has kept each core from it.
+fn stolen() -> Vec<Duration> {
+    let counts = std::fs::read_to_string("/proc/stat").unwrap();
+    let cores = counts.lines().skip(1).take_while(|it| it.starts_with("cpu"));
+    let ticks = cores.map(|it| it.split(' ').nth(8).unwrap().parse::<u64>().unwrap());
+    ticks.map(|it| Duration::from_millis(10 * it)).collect()
+}
+
+/// Also gives for how long in all the machine held it up beyond the input delay. No time in the library counts as that.
 fn row_in_rust(
     key: SecretKey,
     life: Life,
@@ -135,16 +147,19 @@ fn row_in_rust(
     let config = Config { lobby_wait: Duration::from_secs(20), ..Config::default() };
     let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, life) };
     let data = DataFolder::open(data).unwrap();
-    let (lap, laps) = channel();
-    let (mut refreshed, mut ticked) = (stopwatch(lap.clone()), stopwatch(lap));
+    let ((hold, holds), stolen_before) = (channel(), stolen());
+    let (mut refreshed, mut ticked) = (starvation(hold.clone()), starvation(hold.clone()));
     let mut player = Player::start(Rowing, setup, udp, data.clone(), Threads::Two).unwrap();
-    player.observe(move |node| node.ending().is_none().then(&mut ticked).unwrap_or(()));
+    player.observe(move |_| ticked());
     while !player.is_done() {
         player.refresh(PULL.into()).unwrap();
-        player.ending().is_none().then(&mut refreshed);
+        refreshed();
+        let asleep = Instant::now();
         std::thread::sleep(Duration::from_secs(1) / 60);
+        hold.send(asleep.elapsed()).unwrap();
     }
-    let held_up = laps.try_iter().map(|lap| lap.saturating_sub(INPUT_DELAY)).sum();
+    let stolen = stolen().into_iter().zip(stolen_before).map(|(now, before)| now - before).max();
+    let held_up = holds.try_iter().chain(stolen).map(|it| it.saturating_sub(INPUT_DELAY)).sum();
     (data.saved_result(&roster.roster).unwrap(), held_up)
 }
 
