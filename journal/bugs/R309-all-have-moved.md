@@ -15,9 +15,12 @@ One race of three real peers that move in turn left the last one with no result 
 ## What is left
 With an empty disk, or if all move at once, nobody knows where the new process is, and it knows where nobody is. No message can mend that. It takes a server, as the other transports have.
 
+## What failed
+The file was at first `addresses.json`, and written in place. A tester had it overwrite a user's file of that name, and another race's. Its name now has the race's tag, and it is replaced whole.
+
 ## Tests
 `a_new_process_looks_for_a_rival_where_the_last_had_followed_it` in `crates/net/tests/folders.rs`.
 The simulator's processes keep no addresses, as with an empty disk. So `seats_that_have_all_moved_find_one_another` in `crates/lab/tests/bugs/known_issues.rs` is still expected to fail.
 
 ## Cost
-One small write for each move, which nothing waits for.
+One small write for each move, which nothing waits for. The file stays after the race.

@@ -2,31 +2,23 @@
 //! knows only the roster's. Nothing waits for it, and an address that is wrong or old costs only some probes.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use skidline_sync::{PerSeat, Roster, Seat};
 
 use crate::DataFolder;
 use crate::chore::Chore;
 use crate::data_folder::Owner;
+use crate::durable::write_durably;
 use crate::lookup::read_plain_file;
 
 type Addresses = BTreeMap<Seat, SocketAddr>;
 
-#[derive(Serialize, Deserialize)]
-struct Book {
-    /// As in `race.json`.
-    tag: String,
-    moved: Addresses,
-}
-
 pub(crate) struct AddressBook {
+    /// It has the race's tag in its name, so no other file is in its way.
     path: PathBuf,
-    tag: String,
     reading: Option<Chore<Addresses>>,
     writing: Option<Chore<()>>,
     /// From an earlier process, for seats that this one has yet to hear.
@@ -38,11 +30,11 @@ pub(crate) struct AddressBook {
 
 impl AddressBook {
     pub fn new(folder: &DataFolder, roster: &Roster) -> AddressBook {
-        let (path, tag) = (folder.path().join("addresses.json"), Owner::of(roster).tag);
-        let (file, own) = (path.clone(), tag.clone());
-        let reading = Some(Chore::begin(move || Ok(read(&file, &own))));
+        let path = folder.path().join(format!("addresses-{}", Owner::of(roster).tag));
+        let file = path.clone();
+        let reading = Some(Chore::begin(move || Ok(read(&file))));
         let (writing, recalled, is_heard, known, unwritten) = Default::default();
-        AddressBook { path, tag, reading, writing, recalled, is_heard, known, unwritten }
+        AddressBook { path, reading, writing, recalled, is_heard, known, unwritten }
     }
 
     pub fn handle_heard(&mut self, seat: Seat) {
@@ -65,18 +57,16 @@ impl AddressBook {
         }
         self.writing.take_if(|it| it.wait(Duration::ZERO).is_some());
         if self.writing.is_none() && !self.unwritten.is_empty() {
-            let (path, tag) = (self.path.clone(), self.tag.clone());
-            let news = std::mem::take(&mut self.unwritten);
+            let (path, news) = (self.path.clone(), std::mem::take(&mut self.unwritten));
             self.writing = Some(Chore::begin(move || {
-                let moved = read(&path, &tag).into_iter().chain(news).collect();
-                fs::write(path, serde_json::to_vec(&Book { tag, moved })?)
+                let moved = Addresses::from_iter(read(&path).into_iter().chain(news));
+                write_durably(&path, &serde_json::to_vec(&moved)?)
             }));
         }
     }
 }
 
-fn read(path: &Path, tag: &str) -> Addresses {
+fn read(path: &Path) -> Addresses {
     let json = read_plain_file(path).ok().flatten().unwrap_or_default();
-    let book = serde_json::from_slice::<Book>(&json).ok();
-    book.filter(|it| it.tag == tag).map(|it| it.moved).unwrap_or_default()
+    serde_json::from_slice(&json).unwrap_or_default()
 }

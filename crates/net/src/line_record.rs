@@ -57,6 +57,11 @@ fn is_spiky(path: &Path) -> bool {
 }
 
 fn note(path: &Path, had_spike: bool) -> std::io::Result<()> {
+    // A power cut can leave zeros, and an editor a line's end. A file with anything else is somebody's own.
+    let is_foreign = |it: &u8| ![SPIKY, CALM, 0].contains(it) && !it.is_ascii_whitespace();
+    if read_plain_file(path)?.is_some_and(|it| it.iter().any(is_foreign)) {
+        return Ok(());
+    }
     let mut races = races(path);
     if !had_spike && !races.contains(&SPIKY) {
         return Ok(());

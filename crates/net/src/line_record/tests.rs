@@ -38,3 +38,14 @@ fn the_next_race_is_told_once_of_the_spikes_of_those_before() {
     soon(Box::new(|| next.poll_spiky()));
     assert!(!next.poll_spiky());
 }
+
+#[test]
+fn another_file_of_that_name_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("spikes.txt");
+    for (found, left) in [("my own notes", "my own notes"), ("x\0\n", "xx")] {
+        fs::write(&path, found).unwrap();
+        note(&path, true).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), left);
+    }
+}
