@@ -99,12 +99,14 @@ pub fn replay<G: Playable>(
     Ok(ExitCode::SUCCESS)
 }
 
-/// The rulings that lie beside each replay, if any do.
+/// The rulings that each replay's writer has saved, if any. A rival's replay may have been copied into the folder.
 fn rulings_beside(paths: &[PathBuf]) -> Result<Vec<(usize, Rulings)>> {
     let mut found = Vec::new();
     for (file, replay) in paths.iter().enumerate() {
-        let path = DataFolder::new(folder_of(replay)).rulings_path();
-        if is_there(&path).map_err(FileError::about("rulings", &path))? {
+        let data = DataFolder::new(folder_of(replay));
+        let (path, is_own) =
+            (data.rulings_path(), data.replay_path().file_name() == replay.file_name());
+        if is_own && is_there(&path).map_err(FileError::about("rulings", &path))? {
             let json = read_text(&path).map_err(FileError::about("rulings", &path))?;
             let rulings =
                 serde_json::from_str(&json).map_err(FileError::about("rulings", &path))?;

@@ -183,6 +183,13 @@ fn replay_goes_by_the_folder_that_knows_most_wherever_it_stands() {
     assert_eq!(replay(&format!("early {removed}")), replay(removed));
 
     // The rest of the race, with none of the rulings that it needs.
-    bench.write("later.replay", &bench.read("data/inputs.replay"));
-    assert_eq!(replay("early later.replay"), replay("early"));
+    let alone = replay("early");
+    bench.write("early/rival.replay", &bench.read("data/inputs.replay"));
+    assert_eq!(replay("early"), alone);
+
+    // Rulings hold for the frames that they name, whatever their writer's file has lost.
+    bench.write("early/rulings.json", &bench.read(&format!("{removed}/rulings.json")));
+    let said = replay("early");
+    let last: u32 = said.split(['e', ',']).find_map(|it| it.trim().parse().ok()).unwrap();
+    assert!((800..=875).contains(&last), "{said}");
 }

@@ -41,7 +41,8 @@ impl Rulings {
 
     /// Verifies them and the inputs in `files`, and runs the race as [`Replayed::check`](crate::Replayed::check) does.
     ///
-    /// The first file is that of the player who saved these rulings. The others only fill its gaps, since what came later may need a later ruling.
+    /// The first file is that of the player who saved these rulings. The others go no further than it, or than the last
+    /// frame that these name, since what came later may need a later ruling.
     pub fn run<G: Game>(
         &self,
         roster: &Roster,
@@ -59,7 +60,7 @@ impl Rulings {
         let conditions = conditions(files, &log)?;
         // Another process may have gone on with the replay, past an admission that these lack. Nothing here can check its inputs.
         let is_admitted = |it: &Claim| log.lineup().term(it.seat(), it.term()).is_some();
-        let mut seen = PerSeat::<Option<Frame>>::default();
+        let mut seen = PerSeat::from_fn(|_| log.lineup().floor());
         for claim in
             files.iter().take(1).flat_map(|it| &it.live.claims).filter(|it| is_admitted(it))
         {
