@@ -15,6 +15,7 @@ A review found that `DisposeInBackground` still tested for that thread, and gave
 A tester had a transport call `Dispose` on the library's thread, which waited for the leaver, and that for it. The library is now asked first, and says `Busy`.
 
 What a game threw as it left was kept and never thrown, and its half-stepped state was run on and voted with. Now its next ranking is one that no race has, which stops the peer, and `Dispose` throws what no other call has.
+At first any exception stopped it, and a tester had one failed `Send` cost a duel its result. Now only those of the callbacks that make what is signed do. `DisposingLeavesPolitely` has that case.
 
 ## Tests
 `APeerIsBusyWhileItIsDisposedOf` in `crates/c/tests/Misuse.cs`. The tester's case now gives `Busy` and a result, for both calls.

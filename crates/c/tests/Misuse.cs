@@ -41,11 +41,11 @@ sealed class Pipe : ITransport
 {
     public ConcurrentQueue<byte[]> In, Out;
 
-    public static volatile Action OnSend;
+    public static volatile Action<Pipe> OnSend;
 
     public void Send(int seat, ReadOnlySpan<byte> datagram)
     {
-        OnSend?.Invoke();
+        OnSend?.Invoke(this);
         Out.Enqueue(datagram.ToArray());
     }
 
@@ -80,18 +80,25 @@ static class Misuse
     }
 
     // The other duellist can record a removal only with the leaver's vote.
-    static void DisposingLeavesPolitely()
+    static void DisposingLeavesPolitely(bool aSendFails)
     {
         ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
         Func<string, Pipe, Options> seat = (name, pipe) =>
-            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name, Transport = pipe };
+            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name + aSendFails, Transport = pipe };
         Counter leaving = new Counter(), staying = new Counter();
         var leaver = new Peer(leaving, seat("zürich", new Pipe { In = back, Out = there }));
         var stayer = new Peer(staying, seat("other", new Pipe { In = there, Out = back }));
         for (; leaver.Refresh(0).Frame < 9; Thread.Sleep(8)) stayer.Refresh(0);
         var thread = leaver.DisposeInBackground();
+        var failures = aSendFails ? 1 : 0;
+        Pipe.OnSend = pipe =>
+        {
+            if (pipe.Out == there && failures-- > 0) throw new IOException();
+        };
         while (!staying.SawRemoval && !stayer.Refresh(0).Done) Thread.Sleep(8);
+        if (aSendFails) Throws<IOException>(leaver.Dispose);
         leaver.Dispose();
+        Pipe.OnSend = null;
         Expect(staying.SawRemoval && !leaving.SawRemoval && !thread.IsAlive);
         stayer.Abandon();
     }
@@ -170,7 +177,7 @@ static class Misuse
         var leaver = InADuel(new Counter(), "-6", out var stayer);
         var thread = leaver.DisposeInBackground();
         var wasTold = new ManualResetEvent(false);
-        Pipe.OnSend = () =>
+        Pipe.OnSend = pipe =>
         {
             if (Throws<SkidlineException>(leaver.Dispose).Code == Code.Busy) wasTold.Set();
         };
@@ -256,7 +263,9 @@ static class Misuse
         Expect(Throws<SkidlineException>(() => disposed.Refresh(0)).Code == Code.BadHandle);
         ThreadsThatDisposeInTheBackgroundAtOnceShareOneLeaver(options);
         WriteRoster(keys); // the first lives of the last one are spent
-        DisposingLeavesPolitely();
+        DisposingLeavesPolitely(false);
+        WriteRoster(keys);
+        DisposingLeavesPolitely(true);
         WriteRoster(keys);
         ABrokenPeerIsDisposedOfInTheBackground();
         WriteRoster(keys);

@@ -1,6 +1,7 @@
 //! Keeps a second launch on this machine out of a seat whose process is still racing.
 //!
-//! The lock is on an empty file that is named for the race and the seat, and its time of modification is the heartbeat.
+//! The lock is on a file that is named for the race and the seat, and its time of modification is the heartbeat.
+//! It is empty, unless its holder has gone on beside a frozen one and has raced.
 //! It only ever keeps a process from signing. So whatever goes wrong with it, the process races as if it had the lock.
 
 use std::fs::{self, File, TryLockError};
@@ -46,6 +47,10 @@ pub struct SeatLock {
 struct Passing {
     at_the_last_beat: AtomicBool,
     since_last_asked: AtomicBool,
+    /// At the last beat, that launch had raced in the seat, and was not frozen itself.
+    has_the_seat: AtomicBool,
+    /// What this process says to one that it has passed.
+    has_raced: AtomicBool,
 }
 
 /// Why a launch may not have its seat.
@@ -101,6 +106,16 @@ impl SeatLock {
         self.passing.since_last_asked.swap(false, Relaxed)
     }
 
+    /// Tells a process that this one has passed over.
+    pub(crate) fn note_racing(&self) {
+        self.passing.has_raced.store(self.has_passed, Relaxed);
+    }
+
+    /// Whether a launch that passed this process over is running, and has been let into the race.
+    pub(crate) fn is_replaced(&self) -> bool {
+        self.passing.has_the_seat.load(Relaxed)
+    }
+
     fn take_in(places: Vec<PathBuf>, name: String, gives_way: bool) -> Result<SeatLock, SeatTaken> {
         let ((answer, answers), (beats, its_beats)) = (channel(), sync_channel(1));
         let passing = Arc::new(Passing::default());
@@ -150,18 +165,27 @@ fn keep(
         }
     };
     // Not yet on a frozen holder's file, or a launch that only looks would then wait for its own stamp.
-    files.iter().filter(|it| it.1).try_for_each(|it| it.0.set_modified(SystemTime::now()))?;
+    for (file, _) in files.iter().filter(|it| it.1) {
+        file.set_len(0).and_then(|()| file.set_modified(SystemTime::now()))?;
+    }
     let _it_may_have_gone_on = answer.send(Some(Ok(files.iter().any(|it| !it.1))));
     let _they_are_only_empty_files = sweep(&folder);
     // One that races beside a frozen holder stamps that file too, and takes it when it can.
     for () in beats {
         for (file, is_held) in &mut files {
             *is_held = *is_held || try_lock(file)?;
+            if *is_held && passing.has_raced.load(Relaxed) {
+                let _the_other_then_leaves_as_usual = file.set_len(1);
+            }
             file.set_modified(SystemTime::now())?;
         }
         let is_passed_over = is_locked(&next).unwrap_or(false);
         passing.at_the_last_beat.store(is_passed_over, Relaxed);
         passing.since_last_asked.fetch_or(is_passed_over, Relaxed);
+        let races = |it: fs::Metadata| {
+            it.len() > 0 && it.modified().is_ok_and(|at| at.elapsed().unwrap_or_default() < FROZEN)
+        };
+        passing.has_the_seat.store(is_passed_over && next.metadata().is_ok_and(races), Relaxed);
     }
     unlock(&files)
 }

@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 use std::thread;
 use std::time::Duration;
 
-use skidline_net::{DataFolder, Player, RosterFile, Threads, Udp, fresh_key, fresh_life};
+use skidline_net::{DataFolder, Player, RosterFile, SeatLock, Threads, Udp, fresh_key, fresh_life};
 use skidline_sync::{
     Config, Ending, Frame, Game, Outcome, Roster, Seat, Seats, Setup, Statement, Status,
 };
@@ -89,6 +89,29 @@ fn a_duellist_who_is_dropped_leaves_politely_and_the_other_wins() {
             assert_eq!(result(other).0, [1, 0]);
         });
     }
+}
+
+#[test]
+fn a_duellist_does_not_give_way_to_a_launch_that_was_never_let_in() {
+    let folder = tempfile::tempdir().unwrap();
+    let [mut leaver, other] = thread::scope(|scope| {
+        let racing = players(&folder, Threads::One).map(|it| scope.spawn(|| play_to(it, 30)));
+        racing.map(|it| it.join().unwrap())
+    });
+    let mut launch = SeatLock::take(leaver.roster(), leaver.seat(), fresh_life()).unwrap();
+    leaver.leave();
+    // Its rival is still paused.
+    let mut leaver = play(leaver, |it| it.obstacle().is_some());
+    for _ in 0..40 {
+        launch.beat();
+        leaver.refresh(false).unwrap();
+        thread::sleep(Duration::from_millis(8));
+    }
+    assert_eq!(leaver.ending(), None);
+    thread::scope(|scope| {
+        scope.spawn(|| drop(leaver));
+        assert_eq!(result(other).0, [1, 0]);
+    });
 }
 
 #[test]

@@ -48,7 +48,7 @@ namespace Skidline
         readonly int size, seats;
         GCHandle self;
         ExceptionDispatchInfo thrown;
-        volatile bool isTold;
+        volatile bool isTold, isSpoiled;
 
         public ITransport Transport;
         public Func<int, int, ulong> Inputs;
@@ -110,6 +110,13 @@ namespace Skidline
 
         void Keep(Exception error) => Interlocked.CompareExchange(ref thrown, ExceptionDispatchInfo.Capture(error), null);
 
+        // For the callbacks that make what is signed. If any other throws, a leaver's vote is still good, and may be needed.
+        void Spoil(Exception error)
+        {
+            isSpoiled = true;
+            Keep(error);
+        }
+
         Span<byte> State(void* state) => new Span<byte>(state, size);
 
         Span<T> Each<T>(void* items) => new Span<T>(items, seats);
@@ -119,7 +126,7 @@ namespace Skidline
         {
             var it = Of(user);
             try { it.game.Start(it.State(state)); }
-            catch (Exception error) { it.Keep(error); }
+            catch (Exception error) { it.Spoil(error); }
         }
 
         [MonoPInvokeCallback(typeof(FrameCall))]
@@ -127,7 +134,7 @@ namespace Skidline
         {
             var it = Of(user);
             try { it.game.Step(it.State(state), frame, it.Each<SeatInput>(inputs)); }
-            catch (Exception error) { it.Keep(error); }
+            catch (Exception error) { it.Spoil(error); }
         }
 
         [MonoPInvokeCallback(typeof(RankingCall))]
@@ -136,14 +143,14 @@ namespace Skidline
             var it = Of(user);
             try
             {
-                if (!it.HasThrown)
+                if (!it.isSpoiled)
                 {
                     if (!it.game.IsOver(it.State(state))) return 0;
                     it.game.Rank(it.State(state), it.Each<byte>(seats));
                     return 1;
                 }
             }
-            catch (Exception error) { it.Keep(error); }
+            catch (Exception error) { it.Spoil(error); }
             // No race has such seats, so the library stops, and signs nothing of a state that may be half stepped.
             it.Each<byte>(seats).Fill(byte.MaxValue);
             return 1;
@@ -154,7 +161,7 @@ namespace Skidline
         {
             var it = Of(user);
             try { it.game.Rank(it.State(state), it.Each<byte>(seats)); }
-            catch (Exception error) { it.Keep(error); }
+            catch (Exception error) { it.Spoil(error); }
         }
 
         [MonoPInvokeCallback(typeof(DetailsCall))]
@@ -163,7 +170,7 @@ namespace Skidline
             var it = Of(user);
             var room = new Span<byte>(payload, Race.MaxPayload);
             try { return (UIntPtr)(uint)it.game.Details(it.State(state), it.Each<bool>(tied), it.Each<byte>(teams), room); }
-            catch (Exception error) { it.Keep(error); }
+            catch (Exception error) { it.Spoil(error); }
             // No payload is this long, so nothing is signed.
             return (UIntPtr)uint.MaxValue;
         }
@@ -173,7 +180,7 @@ namespace Skidline
         {
             var it = Of(user);
             try { return it.game.FinishedAt(it.State(state), seat); }
-            catch (Exception error) { it.Keep(error); }
+            catch (Exception error) { it.Spoil(error); }
             return Race.NoFrame;
         }
 

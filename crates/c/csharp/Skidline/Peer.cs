@@ -112,7 +112,7 @@ namespace Skidline
         /// </summary>
         public void Dispose()
         {
-            End(Free);
+            End(Ender());
             Thread started;
             lock (callbacks) started = leaver;
             if (started == Thread.CurrentThread) return;
@@ -130,11 +130,12 @@ namespace Skidline
             {
                 if (leaver != null) return leaver;
                 var peer = handle;
+                var free = Ender();
                 var code = Native.skidline_peer_leave(peer);
                 if (code != Code.Broken && code != Code.BadHandle) Native.Check(code);
                 var thread = new Thread(() =>
                 {
-                    while (Release(Free(peer)) == Code.Busy) Thread.Sleep(1);
+                    while (Release(free(peer)) == Code.Busy) Thread.Sleep(1);
                 }) { Name = "skidline leaver" };
                 // Mono crashes if a thread is joined while it starts.
                 thread.Start();
@@ -146,7 +147,7 @@ namespace Skidline
         /// <summary>Disposes of it at once, unless it is leaving in the background. The others take that for a crash.</summary>
         public void Abandon() => End(Native.skidline_peer_abandon);
 
-        Code Free(ulong peer) => callbacks.HasThrown ? Native.skidline_peer_abandon(peer) : Native.skidline_peer_free(peer);
+        Func<ulong, Code> Ender() => callbacks.HasThrown ? (Func<ulong, Code>)Native.skidline_peer_abandon : Native.skidline_peer_free;
 
         // Even with no handle: a transport that waited for the leaver would wait for itself, and so is told Busy.
         void End(Func<ulong, Code> free)
