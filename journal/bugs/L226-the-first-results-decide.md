@@ -1,6 +1,6 @@
 # L226. The first copy of a result decided who was fined, and three false results shut out the true one
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for a fourth copy. **Found by:** a tester.
 
 ## How it showed
 Five liars first handed in a copy with only two of their signatures, and only those two were fined. Or they filled the three places for results, and the true one was refused.
@@ -15,6 +15,10 @@ A copy with other votes can't be joined: a ruling may be decided in two rounds, 
 Copies of one statement are one result if their logs are the same, or rate the race alike. Otherwise they are a conflict, in which to have signed that statement is no fault.
 
 ## What is left
+A tester had a quorum of liars first hand in three copies of idle rounds. The copy that would later have convicted three more of them had no news yet, and was not kept.
+They can sign any number of rounds, and which one matters shows only with their second result. One more place for each seat that hands a copy in would mend it for an honest sender, and was not built.
+The race is undone all the same, and no honest seat is fined. `a_fourth_copy_of_a_result_is_evidence_too` in `known_issues.rs` is expected to fail.
+
 Of protocols 3 and 4, only the statement's signatures are joined. No such race is called any more.
 
 ## Tests

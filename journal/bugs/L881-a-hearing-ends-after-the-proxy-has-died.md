@@ -11,7 +11,14 @@ A copy can tell a quiet time from a cut only after 30 s, and took those 30 s for
 ## Fix
 A hearing with a silent seat ends only at a copy that has had a request since it was due. After a cut, that request has the outage noted first.
 
+## What failed
+At first a copy's start passed for a request. A tester restarted one behind the dead proxy, and had the wrong rating in 3 of 3.
+
+## What is left
+By reading, a copy still notes that it is up for 30 s from its start. So a cut of under a minute with a start in it may not count as an outage. No hearing with a silent seat ends during it.
+
 ## Tests
+`a_copys_start_is_no_request` in `crates/league/src/uptime/tests.rs`.
 `a_hearing_with_a_silent_seat_ends_only_once_a_request_has_come_after_it` in `crates/league/tests/service/abandoned.rs`.
 
 ## Cost

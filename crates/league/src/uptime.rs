@@ -34,11 +34,15 @@ pub struct Uptime {
 }
 
 /// From this copy's start, or its first request after a quiet time, to its last request.
-pub struct Door(Mutex<Range<Instant>>);
+pub struct Door {
+    open: Mutex<Range<Instant>>,
+    started: Instant,
+}
 
 impl Door {
     pub fn new() -> Door {
-        Door(Mutex::new(Instant::now()..Instant::now()))
+        let started = Instant::now();
+        Door { open: Mutex::new(started..started), started }
     }
 
     /// A request has come the way that players' do.
@@ -47,9 +51,9 @@ impl Door {
         *open = if now - open.end > QUIET { now } else { open.start }..now;
     }
 
-    /// Until when requests are known to have got through.
+    /// Until when requests are known to have got through. A start proves nothing of the way here.
     pub fn last_knock(&self) -> i64 {
-        date(self.lock().end)
+        Some(self.lock().end).filter(|&it| it > self.started).map_or(0, date)
     }
 
     fn open_since(&self) -> Option<Instant> {
@@ -57,7 +61,7 @@ impl Door {
     }
 
     fn lock(&self) -> MutexGuard<'_, Range<Instant>> {
-        self.0.lock().expect("nothing panics while it is held")
+        self.open.lock().expect("nothing panics while it is held")
     }
 }
 

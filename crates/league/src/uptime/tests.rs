@@ -65,3 +65,12 @@ async fn a_note_from_the_future_that_another_copy_mends_is_no_rewind() {
     note(&database, &door, 0).await.unwrap();
     assert!(database.servers.last_changed().is_some());
 }
+
+#[test]
+fn a_copys_start_is_no_request() {
+    let (began, door) = (unix_ms(), Door::new());
+    assert_eq!(door.last_knock(), 0);
+    std::thread::sleep(Duration::from_millis(2));
+    door.knock();
+    assert!(door.last_knock() >= began);
+}

@@ -33,9 +33,9 @@ async fn long_results_are_judged_outside_the_transaction() {
         field.result(&race, &long(&race).finish(order(ranking))).await.unwrap();
     }
     let (fourth, mut shares) = (race.start().finish(order("3012")), Vec::new());
-    // A busy machine may stall anywhere, but not in the same place each time.
-    while shares.last().is_none_or(|&it| it > 0.5) {
-        assert!(shares.len() < 50, "the transaction has these shares of the time: {shares:.2?}");
+    // A busy machine may stall anywhere, but not in the same place most times.
+    while shares.iter().filter(|&&it| it < 0.5).count() < 5 {
+        assert!(shares.len() < 60, "the transaction has these shares of the time: {shares:.2?}");
         let (before, began) = (seconds_in_filings(&field.urls[0]).await, Instant::now());
         assert_eq!(refusal(field.result(&race, &fourth).await).1, "enough");
         let took = began.elapsed().as_secs_f64();
