@@ -28,7 +28,10 @@ pub static BACK_ROOM: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("threads can be started")
 });
 
-pub struct Batcher<Q, A>(mpsc::Sender<(Q, oneshot::Sender<A>)>);
+pub struct Batcher<Q, A>(mpsc::Sender<Asked<Q, A>>);
+
+/// With whether it may be a player's.
+type Asked<Q, A> = ((Q, oneshot::Sender<A>), bool);
 
 /// How one kind of request is batched.
 pub struct Lane {
@@ -46,16 +49,17 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
         metrics: &Metrics,
         work: impl Fn(Database, Vec<Q>) -> F + Send + 'static,
     ) -> Self {
-        let (sender, mut receiver) = mpsc::channel::<(Q, oneshot::Sender<A>)>(BACKLOG);
+        let (sender, mut receiver) = mpsc::channel::<Asked<Q, A>>(BACKLOG);
         let (database, metrics) = (database.clone(), metrics.clone());
         BACK_ROOM.spawn(async move {
             let mut batch = Vec::new();
             while receiver.recv_many(&mut batch, lane.most).await > 0 {
                 let (began, is_full) = (Instant::now(), batch.len() == lane.most);
-                let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+                let has_a_player = batch.iter().any(|it| it.1);
+                let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).map(|it| it.0).unzip();
                 let answers = metrics.timed(lane.name, work(database.clone(), questions)).await;
                 if answers.is_none() {
-                    database.servers.handle_failure(began.into_std());
+                    database.servers.handle_failure(has_a_player.then_some(began.into_std()));
                 }
                 for (asker, answer) in askers.into_iter().zip(answers.unwrap_or_default()) {
                     let _hung_up = asker.send(answer);
@@ -70,13 +74,22 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
 
     /// For work that nobody waits for, and that may be lost.
     pub fn tell(&self, question: Q) {
-        let _backlog_is_full = self.0.try_send((question, oneshot::channel().0));
+        let _backlog_is_full = self.0.try_send(((question, oneshot::channel().0), true));
     }
 
     /// After a refusal the work may have been done or not, so it must be safe to ask again.
     pub async fn ask(&self, question: Q) -> Result<A, Refusal> {
+        self.send(question, true).await
+    }
+
+    /// For `/health`, whose failure turns no player away.
+    pub async fn try_out(&self, question: Q) -> Result<A, Refusal> {
+        self.send(question, false).await
+    }
+
+    async fn send(&self, question: Q, is_a_players: bool) -> Result<A, Refusal> {
         let (asker, answer) = oneshot::channel();
-        self.0.try_send((question, asker)).or(Err(Refusal::Unavailable))?;
+        self.0.try_send(((question, asker), is_a_players)).or(Err(Refusal::Unavailable))?;
         answer.await.or(Err(Refusal::Unavailable))
     }
 }

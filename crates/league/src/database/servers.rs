@@ -20,8 +20,9 @@ struct Seen {
     /// The last note of uptime that was read or written.
     up_at: i64,
     changed: Option<Instant>,
-    /// From the first of the latest run of failures to its last.
-    failed: Option<Range<Instant>>,
+    failed: Option<Instant>,
+    /// From the first of the latest run of failures that turned players away to its last.
+    refused: Option<Range<Instant>>,
     /// How often the hearings that ended in that run are yet to be looked for. The run lasts until then.
     reviews: u32,
 }
@@ -53,29 +54,32 @@ impl Servers {
         self.lock().changed
     }
 
-    /// Work that players had asked for, and that `began` then, has failed.
-    pub fn handle_failure(&self, began: Instant) {
-        let mut seen = self.lock();
-        let run = seen.failed.as_ref().filter(|_| seen.reviews > 0);
-        let first = run.map_or(began, |it| it.start.min(began));
-        (seen.failed, seen.reviews) = (Some(first..Instant::now()), REVIEWS);
+    /// A batch has failed. If players had asked for it, it says when it `began`.
+    pub fn handle_failure(&self, began: Option<Instant>) {
+        let (mut seen, now) = (self.lock(), Instant::now());
+        seen.failed = Some(now);
+        if let Some(began) = began {
+            let run = seen.refused.as_ref().filter(|_| seen.reviews > 0);
+            let first = run.map_or(began, |it| it.start.min(began));
+            (seen.refused, seen.reviews) = (Some(first..now), REVIEWS);
+        }
     }
 
     /// A time in which this copy turned players away, and other copies may not have known.
     pub fn to_review(&self) -> Option<Range<Instant>> {
         let seen = self.lock();
-        seen.failed.clone().filter(|_| seen.reviews > 0)
+        seen.refused.clone().filter(|_| seen.reviews > 0)
     }
 
     pub fn handle_review(&self, failed: Range<Instant>) {
         let mut seen = self.lock();
-        seen.reviews -= u32::from(seen.failed == Some(failed));
+        seen.reviews -= u32::from(seen.refused == Some(failed));
     }
 
     /// The last time at which a paper may have been refused or lost.
     pub fn last_trouble(&self) -> Option<Instant> {
         let seen = self.lock();
-        seen.changed.max(seen.failed.as_ref().map(|it| it.end))
+        seen.changed.max(seen.failed)
     }
 
     fn lock(&self) -> MutexGuard<'_, Seen> {

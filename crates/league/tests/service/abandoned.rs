@@ -728,3 +728,20 @@ async fn a_hearing_that_ended_while_a_copy_turned_players_away_is_rated_anew() {
     field.result(&meanwhile, &result).await.unwrap();
     assert_eq!(field.places(&meanwhile).await, "1234");
 }
+
+/// A balancer goes on asking a copy that it has dropped. The hearing stands for one that another copy ended meanwhile.
+#[tokio::test]
+async fn a_copy_that_failed_only_its_health_check_has_no_race_rated_anew() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    report(&field, &race, "23", 120, "3210").await;
+    field.until_rated(&race).await;
+    field
+        .sql("UPDATE races SET due = due + 3600000, lost = 0; ALTER TABLE papers RENAME TO gone")
+        .await;
+    assert_eq!(refusal(field.copies[0].get::<()>("/health").await).0, 503);
+    field.sql("ALTER TABLE gone RENAME TO papers").await;
+    let later = field.copies[0].now_ms() + 3000;
+    field.until_found(&format!("SELECT id FROM league WHERE up_at > {later}")).await;
+    assert_eq!(field.count("SELECT id FROM races WHERE lost = 0").await, 1);
+}
