@@ -9,7 +9,7 @@ use std::time::Duration;
 use skidline_sync::wire::{
     Cell, Claim, Held, JoinRequest, Mark, Message, Need, Part, Redundancy, Term,
 };
-use skidline_sync::{Bytes, FRAMES_PER_SECOND, Frame, PerSeat, Seat};
+use skidline_sync::{Bytes, FRAMES_PER_SECOND, Frame, PerSeat, Seat, Time};
 
 use super::beg::Beg;
 use super::{Cheat, Letter, Timer, Turn, claims, gossip};
@@ -20,6 +20,11 @@ use crate::scenario::Fault;
 const BEFORE: i32 = 54;
 /// The frames of padding after the fork, for a long attack of six terms or more, and for a short one.
 const AFTER: (i32, i32) = (1800, 900);
+/// In a gang: how long it goes on deceiving enough seats to be timed out, how long it then stops so that its window
+/// begins afresh, and how long a deceit takes to reach them.
+const DARING: Duration = Duration::from_secs(3);
+const BREATHER: Duration = Duration::from_millis(600);
+const REACHING: Duration = Duration::from_millis(200);
 
 /// `pad_terms`: so many spare terms, filled around one frame.
 pub(super) struct Pad {
@@ -27,11 +32,28 @@ pub(super) struct Pad {
     terms: Term,
     stock: Vec<Claim>,
     repeat: Timer,
+    /// In a gang, its latest spare term, and from when it deceives the last of those seats.
+    dare: Option<(Term, Time)>,
 }
 
 impl Pad {
     pub fn new(at: Frame, terms: Term) -> Pad {
-        Pad { at, terms, stock: Vec::new(), repeat: Timer::default() }
+        Pad { at, terms, stock: Vec::new(), repeat: Timer::default(), dare: None }
+    }
+
+    /// With several seats out, as many must be deceived as can time it out. So it takes its breather in a new term,
+    /// which nobody can vouch for yet. Says whether that term may be padded now.
+    fn may_pad(&mut self, term: Term, turn: &Turn) -> bool {
+        if turn.gang.len() == 1 || term == 0 {
+            return true;
+        }
+        let from = match self.dare {
+            None => turn.now,
+            Some((last, from)) if last < term && turn.now - from > DARING => turn.now + BREATHER,
+            Some((_, from)) => from,
+        };
+        self.dare = Some((term, from));
+        turn.now >= from + REACHING
     }
 
     fn cell(&self, frame: Frame, turn: &Turn) -> Cell {
@@ -80,10 +102,10 @@ impl Cheat for Pad {
             Part::Inputs(claim) if claim.seat() == me => claim.term() > terms,
             _ => is_back || claims::stream_of(part) != Some(me),
         });
-        // Those who think that it has ended don't vouch for a padded term. Too few do to time it out.
-        // With several seats out, that can take one mark less than a quorum.
-        let too_few = turn.forger.log.quorum().saturating_sub(1 + usize::from(turn.gang.len() > 1));
-        let mut deceived = turn.outsiders().iter().take(too_few);
+        // Those who think that it has ended don't vouch for a padded term. Too few do to time it out, or not for long enough.
+        let holds_back = turn.gang.len() > 1 && self.dare.is_none_or(|it| turn.now < it.1);
+        let count = turn.forger.log.quorum().saturating_sub(1 + usize::from(holds_back));
+        let mut deceived = turn.outsiders().iter().take(count);
         // That must have reached them before the first padding does.
         let has_term = turn.forger.log.lineup().latest(me).is_some_and(|it| it > 0);
         let is_padding = (has_term || turn.forger.is_suspended()) && !is_back;
@@ -102,6 +124,7 @@ impl Cheat for Pad {
         };
         if term > self.terms
             || !forger.is_suspended()
+            || !self.may_pad(term, turn)
             || !self.repeat.fires(turn.now, Duration::from_millis(100))
         {
             return;
@@ -115,8 +138,10 @@ impl Cheat for Pad {
         if is_late && self.stock.first().is_some_and(|it| it.term() == term) {
             self.terms = term;
         }
+        // It needs a new term for its breather, however full this one is.
+        let is_winded = self.dare.is_some_and(|it| turn.now - it.1 > DARING * 3 / 2);
         let mut is_full = true;
-        for to in turn.outsiders().filter(|_| term > 0 && !is_late) {
+        for to in turn.outsiders().filter(|_| term > 0 && !is_late && !is_winded) {
             let held =
                 forger.reports[to].and_then(|its| its.holds(me, term)).unwrap_or(Frame(-100));
             let lacked = self.stock.iter().filter(|it| it.last() > held).take(120);

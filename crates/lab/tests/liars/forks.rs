@@ -5,7 +5,7 @@ use skidline_lab::plan::Plan;
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim;
-use skidline_sync::Seats;
+use skidline_sync::{Change, Seats};
 
 use crate::race::{ALONE, FAR, GANGS, NEAR, Race, lie, removed_by};
 
@@ -54,6 +54,7 @@ fn a_hidden_fork_comes_to_light_before_anyone_votes_against_its_victims() {
                 assert!(honest.is_empty() || liars.contains(&from.index()), "{part:?}");
             });
             assert_only_the_forker_pays(&race);
+            assert_eq!(race.rulings(Change::Remove), [], "every liar lasts until the fork");
         }
     }
 }
