@@ -1,6 +1,6 @@
 # W24. A glitch that nobody contradicts goes into the result
 
-**State:** fixed, but for a liar in a duel, and a fault that lasts. **Found by:** a tester.
+**State:** fixed, but for a liar in a duel with slow physics, and a fault that lasts. **Found by:** a tester.
 
 ## How it showed
 One bit flipped in a duellist's state, and its rival left before the next checkpoint. The result verified, and `skidline replay` rejected it, in 2 of 2 real races. The same comes of a glitch at any time after the others have left.
@@ -13,8 +13,10 @@ A glitch is found only by comparing states, and the quorum shrinks with the memb
 A seat that can be a quorum's only honest signer, as among three or alone, votes for a state or a finish only once that is *borne out* (`policy/diagnosis.rs::is_borne_out`). Either both of the others have the same state, and one of
 those is honest, or a [rerun](W15-one-glitch-and-a-liar.md) has come to it again. Its marks go first, and make no certificate. So in a sound race the three learn from those that they agree, and rerun only the last frames, for which no mark stands.
 
+A duellist does the same, with its rival taken for a liar, until one of its reruns has lasted for over 45 beats (`Recovery::is_slow`). In `glitch-and-a-liar-in-a-duel` the glitch was in 20 results of 20, and is now in none.
+
 ## Tests
-The W24 rows of `crates/lab/tests/bugs/table.rs`. `a_liar_in_a_duel_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail, as are the other W24 tests there, such as a fault that lasts, and the stall with slow physics among three (54%, where it was 1.4%). `skidline check` passes such races.
+The W24 rows of `crates/lab/tests/bugs/table.rs`. `a_liar_in_a_duel_with_slow_physics_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail, as are the other W24 tests there, such as a fault that lasts, and the stall with slow physics among three (54%, where it was 1.4%). `skidline check` passes such races.
 
 ## Cost
 A player who is left alone simulates each frame twice. So do two of three while the third is away, differs or lies. A certificate among three comes one trip later, or a rerun later, and so does their result.
@@ -26,6 +28,18 @@ These are medians of 8 simulated races of three, of 20 s at 40 ms (20 ms for the
 | the karts' | 152 → 165 | 0.10 → 0.11 | 0.09 → 0.09 | 0.5 → 0.5 |
 | 4 ms | 243 → 893 | 22 → 23 | 22 → 32 | 0.5 → 0.4 |
 | 7 ms | 248 → 1297 | 38 → 40 | 38 → 57 | 0.7 → **34** |
+
+These are medians of 4 such duels.
+
+| physics for a frame | wait for the result, ms | CPU, % of a core | stall % | a glitch is kept out |
+|---|---|---|---|---|
+| the karts' | 185 → 202 | 0.07 → 0.07 | 0 → 0 | yes |
+| 1 ms | 185 → 512 | 5.5 → 10.8 | 0 → 0 | yes |
+| 2 ms | 185 → 185 | 11 → 12 | 0 → 0 | no |
+| 4 ms | 185 → 185 | 22 → 24 | 0 → 0 | no |
+| 7 ms | 185 → 185 | 38 → 42 | 0 → **7** | no |
+
+From 2 ms there is only the first rerun, which is what stalls the last row.
 
 With 7 ms, one glitch among three now suspends its seat for about 4 s, on a loaded machine with 2 ms too, and for 2 s with 4.9 ms at 30 Hz and a state of 40 kB. With 7 ms a seat that stays divergent is suspended where it was removed, and in 8 of 8 was not removed in the 15 s that were left. All had a result.
 `glitch-with-slow-physics-among-three` shows the first, and is expected to fail. The second is fixed (`divergent-with-slow-physics-among-three`). The seat took every repair to be pressing, and played again from its last sound state, ever further behind. One that is out now fetches, and so casts the two wrong votes that remove it.
@@ -42,8 +56,8 @@ It now repairs at once, and casts the wrong vote 2D later, when the others have 
 A third tester broke that twice. A vote that was kept back no longer showed the sound seat that the inputs were the same, so that seat feared a fork, fell silent and was suspended: 6 of 6 real races. Among three, a seat's word on those inputs now does as well
 (`a-glitch-and-no-votes-among-three`, 20 seeds of 20 before). And a repair that ran on to the finish skipped its pause (`last-player-wrong-across-the-last-checkpoint`, 15 of 20).
 
-The same rule was tried in a duel, with the rival taken for a liar. It kept the glitch out in 8 of 8. But a duel has no second witness, so every sound duel simulated every frame twice: 22 → 42% of a core with 4 ms of physics, and with 7 ms a stall of 0 → 59%.
-That was undone as the worse bug. What is left needs both of two seats to be faulty, and the cheater can neither cause nor choose the glitch.
+The rule was first tried in every duel, however slow its physics. It kept the glitch out in 8 of 8. But a duel has no second witness, so every sound duel simulated every frame twice: 22 → 42% of a core with 4 ms of physics, and with 7 ms a stall of 0 → 59%.
+That was undone as the worse bug. What is left with slow physics needs both of two seats to be faulty, and the cheater can neither cause nor choose the glitch.
 
 A state that a repair had replayed was at first signed with no further rerun. A tester got physics that was wrong for 0.3 s across a lone player's checkpoint into the result, in 10 of 10 real races (`last-player-is-wrong-for-a-moment`).
 Such a state now gets another rerun, after a pause of 2D (`policy/diagnosis.rs::pause`), for which its vote waits. Physics that is wrong in the same way in two runs can't be seen by that seat at all.

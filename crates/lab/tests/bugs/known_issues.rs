@@ -87,8 +87,8 @@ known! {
         "window-stops-in-a-standstill" => Removes(7);
     a_player_who_quits_in_a_freeze_at_the_line_is_last, "known issue X12":
         "quit-in-a-freeze" => Last(0);
-    a_liar_in_a_duel_gets_no_glitch_into_the_result, "known issue W24":
-        "glitch-and-a-liar-in-a-duel" => Replays(0);
+    a_liar_in_a_duel_with_slow_physics_gets_no_glitch_into_the_result, "known issue W24":
+        "slow-glitch-and-a-liar-in-a-duel" => Replays(0);
     a_seat_with_slow_physics_loses_no_input_to_its_repair, "known issue R8":
         "repair-at-30-hz" => NotFlagged(LOSES_AN_INPUT);
     a_flood_silences_no_line, "known issue X9":
@@ -173,7 +173,7 @@ fn the_checker_names_the_known_issues_that_it_lets_pass() {
     let races = [
         ("X7", "crash-in-a-longer-standstill"),
         ("X8", "window-stops-in-a-standstill"),
-        ("W24", "glitch-and-a-liar-in-a-duel"),
+        ("W24", "slow-glitch-and-a-liar-in-a-duel"),
         ("L21", "a-liar-calls-standings-unfair"),
         ("W313", "a-repeating-glitch-in-a-big-state"),
     ];

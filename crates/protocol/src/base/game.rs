@@ -80,6 +80,7 @@ pub trait Game {
     /// [`step`](Game::step), on a state that will never be shown or settled. A peer whose state many others
     /// dispute simulates the last few seconds again in this way, between its usual steps, to see whether it was right.
     /// So does one that is alone, or one of three that lacks the word of both others, as at the finish.
+    /// In a duel every frame is simulated again, unless that proves too slow.
     ///
     /// Only a game that counts its steps or its rollbacks has a reason to tell the two apart.
     fn step_aside(
