@@ -15,6 +15,8 @@ Four break whatever the liars' marks are, and the other two on 10 and 28 draws o
 
 The four of the timed models still hang on their seeds: `quick_to_change`, `any_vote_clears_doubt`, `any_height_clears_doubt` and `void_certificate_kept`. Those draw each delay as a message is sent, and have no list of steps to write out.
 
+Expected failures in the lab accepted any violation. Each now names its own, and fails for real if its race has two results or frames an honest seat, unless that is its bug.
+
 ## Tests
 Two tests in `crates/model/src/check/sample/tests.rs`. `the_plots_break_no_claim` in `crates/model/tests/holders.rs`. The rest has none.
 

@@ -6,10 +6,12 @@
 Twelve with sticks race on `jitter`, and one hears nothing for 7.5 s. Eight steady seats took a longer input delay, and the race stalled 8%. Nobody lost an input. It repeats on most seeds.
 
 ## Cause
-Not fully traced. Uplinks are full, at up to 984 of 1,000 kbit/s, so it is likely [R10](R10-full-uplinks-stall.md). Which rule gives the delay, and whether it takes the deaf seat, were not looked at.
+It is [R10](R10-full-uplinks-stall.md). With no fault these seats already send 916 kbit/s of the 950 that `uplink_kbit` allows by default, and hold every promise, in 2 of 2. On lines of 1,571 kbit/s the race with the fault is flagged as before, so it is that setting which binds.
+Screens wait mostly in the 4 s after the cut begins. The delays are all of 4 frames, and are taken in the 5 s after it ends, while everyone serves the return.
+By reading, that traffic displaces the second datagrams which so much jitter needs, and the delay is the one that [R8](R8-steady-seat-put-out.md) gives a jittery seat in debt, so that it is not benched.
 
 ## What was done
-No fix was tried.
+No fix was built. To take that rule out would bring R8 back. To send a seat that reports hearing nothing no second datagrams and no old inputs is left to try.
 
 ## Tests
 `a_deaf_seat_among_twelve_with_sticks_gives_nobody_a_longer_delay` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.

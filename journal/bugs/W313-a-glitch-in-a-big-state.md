@@ -15,6 +15,7 @@ A repair fetches only the pieces whose hashes differ from those of its own wrong
 That does not mend the race which showed it. In the karts, a glitch has spoiled three quarters of the extra state by the next checkpoint.
 To wait for a slow fetch would. But until that has come, the seat can't tell itself from one whose physics is wrong for good, which must be removed within three checkpoints
 (`a_fetch_that_is_too_slow_does_not_put_off_the_removal_of_a_divergent_peer`). So only a quicker fetch can do better.
+In that race the replay takes 20 ms, which leaves about 3.4 s for 768 KiB, or 1.9 Mbit/s. Seven uplinks have about 3 Mbit/s to spare, so a perfect fetch would only move the limit to about 1.6 MiB of state.
 
 ## Tests
 `only_the_pieces_that_a_glitch_has_spoiled_are_fetched` in `crates/sync/tests/session/divergence.rs`. `a_glitch_in_a_big_state_removes_nobody` in `crates/lab/tests/bugs/known_issues.rs` is still expected to fail.

@@ -104,6 +104,8 @@ known! {
         "quits-while-out-and-a-crash-at-the-finish" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
         "a-death-and-three-clocks-that-jump" => NotFlagged(IS_NOT_REMOVED);
+    a_hung_game_and_a_restart_cost_four_no_result, "known issue R842":
+        "a-hang-and-a-restart" => NotFlagged(IS_NOT_REMOVED);
     a_restart_beside_a_liar_of_four_costs_no_result, "known issue R22":
         "restart-beside-a-liar-of-four" => ResultFor(&[0]);
     a_liar_whose_word_a_new_process_cannot_match_costs_no_result, "known issue R22":
