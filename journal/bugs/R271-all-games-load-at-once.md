@@ -14,7 +14,9 @@ Its node signs no cells, so that the seat is out at the finish. There a seat who
 
 ## What failed
 The window alone let a game that hung for good in a standstill 7 s before the finish keep its place. To shorten it to 4 s only moved that: a tester had one hang 3 s before the finish, and it kept its place in 2 real races of 4.
-It also removed a game that loaded for 6 s longer than the rest. No number suits both, since the node can't know when the race ends. The others do.
+It also removed a game that loaded for 6 s longer than the rest. Another tester found that 2 s longer could be enough. No number suits both, since the node can't know when the race ends. The others do.
+
+Then a game that hung a few seconds before the line still kept its place, as in version 5, since its node fell behind and reported that it needed a snapshot. After 3 s it now reports that it needs its game.
 
 ## Tests
 The R271 rows of `crates/lab/tests/bugs/table.rs`. The checker took a game that came back after the result for one that had kept its seat by right, and no longer does.

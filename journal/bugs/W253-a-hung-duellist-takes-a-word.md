@@ -1,6 +1,6 @@
 # W253. A duellist whose game hung signed a false place
 
-**State:** fixed. **Found by:** a review.
+**State:** fixed, but for its own place in a hang of over 45 s. **Found by:** a review.
 
 ## How it showed
 The winner's game hung for 16 s. Its rival left, and voted that nobody was ahead of it. The winner alone then signed a result with the rival first, in 4 of 4.
@@ -11,12 +11,18 @@ A hung peer seconds a record that more have prevoted than can be liars. Among tw
 ## What was done
 It takes two prevotes at least (`Facts::witnesses`), also to second an admission. At first a rival's word still did for a record that places nobody but the hung seat. In a race of any size, a hung peer also refuses a record that lacks a place which it saw before the hang.
 
-A rival's word now does for nothing. If the hung seat's kart crossed the line in the hang, the rival could say that it had not, and the node has no physics to tell by. So that exception is deleted.
-It was kept for fear of leaving every duel with a hung game without a result. But such a duel has none in any case, in version 5 too: it stands still within 3.5 s, and the hung seat can sign no leave beyond that.
+If its kart crosses the line in the hang, the rival can say that it did not, and the node has no physics to tell by. So it now waits for its game until its patience is nearly spent (`policy/proposals.rs::is_conceded`).
+
+## What failed
+To refuse for ever was built. A tester then had a duellist's game freeze and its player press Ctrl-C, and the rival had no result, in 3 of 3 real races in which version 5 had one.
+
+## What is left
+A duellist whose kart crosses the line in a hang of over 45 s, and who quits in the first seconds of that hang, can lose its place to a cheating rival. Without the quit the race stands still within 3.5 s, and no record is due.
+A record that left the place open would not help: the rival then writes the finish alone. Nor would a new field, since neither the hung node nor a league has the physics to judge it by.
 
 ## Tests
-The W253 row of `crates/lab/tests/bugs/table.rs` failed on 18 seeds of 20, and now on none. `crates/sync/src/node/tests/proposals.rs` has the rule, and `a_hung_duellist_keeps_a_place_that_it_has_not_seen`.
-The change only withholds a vote, so it needs no new model: every record now has an honest voter that has seen its frames, among two as among more.
+The W253 rows of `crates/lab/tests/bugs/table.rs`. The first failed on 18 seeds of 20, and now on none. `crates/sync/src/node/tests/proposals.rs` has the rule, and `a_duellist_keeps_a_place_that_it_has_not_seen_however_long_its_game_hangs`, which is expected to fail.
+The wait only withholds a vote, so it has no model of its own.
 
 ## Cost
-A duellist who leaves waits for its rival's game to come back. If a duellist leaves and its own game hangs for good before it has settled that leave, its rival has a record of abandonment and no result.
+A duellist who leaves waits for its rival's game to come back. If it leaves a hung game of its own, its rival waits 45 s for the race to go on, where it was 11.

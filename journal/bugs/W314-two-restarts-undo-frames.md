@@ -1,6 +1,6 @@
 # W314. Two restarts undid frames that the dead had settled
 
-**State:** fixed, but beside new processes that have given no word. **Found by:** a review.
+**State:** fixed, but beside new processes that have given no word, and leavers whose games have hung. **Found by:** a review.
 
 ## How it showed
 Among three, one seat was deaf for a second, and the other two restarted 0.65 s apart. 10 of 16 real races undid 10 to 27 frames.
@@ -16,7 +16,8 @@ At first one other member was enough. Among six or more, the last two could then
 
 ## What is left
 While the last life is still heard, one witness does. Its word goes on, so far members never caught up with it, and no admission came.
-The rule does not wait if new processes make up the quorum, since their word may never come. At first it did not wait for leavers either, whose games may have hung. That exception is deleted. Nor does it cover a frame that a suspended seat settled without its own word getting out.
+The rule does not wait if new processes make up the quorum, since their word may never come. At first it did not wait for leavers either, whose games may have hung. That now holds only for a leaver that has the cells, and still no word on them.
+To delete the exception cost three their result, when one quit a hung game and another restarted (`a-restart-beside-a-hung-leaver`). A tester found that. Nor does it cover a frame that a suspended seat settled without its own word getting out.
 
 ## Tests
 The W314 row of `crates/lab/tests/bugs/table.rs` failed on 15 seeds of 20, and now on none. `the_last_few_to_have_some_frames_vote_to_replace_no_process_that_had_them_too` in `crates/sync/src/node/tests/proposals.rs` has the count. No race has shown the case of six or more.
@@ -24,4 +25,3 @@ The W314 row of `crates/lab/tests/bugs/table.rs` failed on 15 seeds of 20, and n
 
 ## Cost
 A result is given up for safety. If the second dies before the third has caught up, two of three have restarted at once, and there is none ([X3](X-no-fix.md)). The race above had a result on 17 seeds of 20, and now on none.
-A new process is not let in while it takes the word of leavers whose games have hung.

@@ -1,6 +1,6 @@
 # W46. One liar kept a quitter's seat
 
-**State:** fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter whose line is good, and open for a seat that is dead or cut off. **Found by:** the search.
+**State:** fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter that keeps up, and open for a seat that is dead, cut off or far behind. **Found by:** the search.
 
 ## How it showed
 A seat quit while it was out, and one liar went on calling it heard. It was never timed out, and its idle kart kept its place. That was so among four or five, and wherever a bare quorum raced.
@@ -37,6 +37,9 @@ So the most to be had is no result in place of this one. That was built: a voter
 Two voters see the same in both races, so no rule of theirs can refuse the one and not the other. The refusal lets any one loser of three or four deny the result that an honest, timely quorum is promised, and the league would then rate
 the dead seat's coasting kart by the standings all the same. So it was left out.
 The third voter could be made to count only signed and dated signs of life, which it can pass on. But that times out an honest seat that is deaf or has no clock yet, a wrong answer with no liar at all.
+
+A tester found that a quitter which has been cut off both ways for 5 s is not brought back. It needs a snapshot to sign again, and a leaver that the rest can spare asks for none, since a report says only one of the two.
+**The fix left to try** is to have it fetch in a race with a bare quorum, with a report that says both. `a_quitter_that_is_far_behind_is_last_though_a_liar_calls_it_heard` is expected to fail.
 
 ## Tests
 The W46 rows of `crates/lab/tests/bugs/table.rs`. The model's `out_at_the_finish` draws the liars and who races, for 3 to 12 seats, with mutants for a quorum, a majority and `m` marks.

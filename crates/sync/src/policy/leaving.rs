@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use super::ending::{reports_leaving, says_leaving};
 use super::{Facts, proposals};
+use crate::base::time::FRAME;
 use crate::network::link::Link;
 use crate::protocol::mark::Stance;
 use crate::protocol::packet::{Need, Report};
+use crate::protocol::roll::MOST_DROPS;
 use crate::protocol::ruling::quorum;
-use crate::tuning::{CATCH_UP, LEAVING};
+use crate::tuning::{CATCH_UP, IN_TOUCH, LEAVING};
 use crate::{Config, Seat, Seats};
 
 /// The members, as a leaver knows them. It counts on no other leaver, so any number may go at once.
@@ -44,17 +46,30 @@ impl Company {
 /// What the marks of a leaver say. The roll counts for itself, and needs help only if it may count a seat with no vote.
 pub fn stance(facts: &Facts) -> Stance {
     let (roll, leavers) = (facts.history().roll(), facts.leavers());
-    // Of a racer to which it has no link, it knows no more than the roll does.
-    let voters = voters(facts) | (roll.jurors() - facts.network.connected());
+    // Of a racer to which it has no link it knows no more than the roll does, unless those it hears miss that one too.
+    let is_deaf = facts.in_touch().without(facts.me).is_empty();
+    let racers = if is_deaf { roll.jurors() } else { roll.jurors() & facts.in_touch() };
+    let voters = voters(facts) | (racers - facts.network.connected());
     let company = Company { members: roll.members(), leavers, voters };
     let miscounted = (roll.members() - leavers - voters).filter(|it| !roll.is_unheard(it));
     // It can't stay for ever, and a removal takes less from the rest than a crash.
     let has_time =
         facts.finish.leaving_since().is_some_and(|at| facts.now - at < Config::LEAST_PATIENCE);
-    match has_time && !miscounted.is_empty() && !company.outlasts_removals() {
+    match has_leapt(facts) || has_time && !miscounted.is_empty() && !company.outlasts_removals() {
         true => Stance::Needed,
         false => Stance::Leaving,
     }
+}
+
+/// Whether it has only just left, and its clock has leapt since, as after a pause.
+///
+/// The roll's wait is then over at once, in frames that the dead may have signed, and it can't tell yet who they are.
+fn has_leapt(facts: &Facts) -> bool {
+    facts.finish.leaving_since().zip(facts.finish.left_at()).is_some_and(|(since, frame)| {
+        let stayed = facts.now - since;
+        let lead = facts.pacer.due() - frame - stayed.div_duration_f32(FRAME) as i32;
+        stayed < 2 * IN_TOUCH && lead > MOST_DROPS / 2
+    })
 }
 
 /// The suspended leavers to vouch for. Liars can keep a window from running, but no seat from coming back to say that it has left.
