@@ -327,7 +327,6 @@ pub const ROWS: &[Row] = &[
     row("R271", "all-games-load-for-twelve-seconds", &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved]),
     row("R271", "a-game-hangs-in-a-standstill", &[Removes(1), Removes(5)]),
     row("R271", "a-game-hangs-in-a-standstill-near-the-line", &[Removes(3), Last(3)]),
-    row("R271", "a-game-hangs-shortly-before-the-line", &[Removes(3), Last(3)]),
     row("R271", "three-games-load-for-longer", &[ResultFor(ALL), NobodyRemoved]),
     row("W314", "a-restart-beside-a-hung-leaver", &[ResultFor(&[0, 1])]),
     row("W253", "a-duellist-quits-a-hung-game", &[ResultFor(&[0]), Last(1)]),

@@ -55,7 +55,8 @@ pub fn stance(facts: &Facts) -> Stance {
     // It can't stay for ever, and a removal takes less from the rest than a crash.
     let has_time =
         facts.finish.leaving_since().is_some_and(|at| facts.now - at < Config::LEAST_PATIENCE);
-    match has_leapt(facts) || has_time && !miscounted.is_empty() && !company.outlasts_removals() {
+    let is_too_soon = has_leapt(facts) && !is_deaf;
+    match is_too_soon || has_time && !miscounted.is_empty() && !company.outlasts_removals() {
         true => Stance::Needed,
         false => Stance::Leaving,
     }
