@@ -29,7 +29,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W18. `replay` confirmed a win for a seat that had crashed at 1 s](W18-replay-confirms-false-finishers.md) | fixed | None |
 | [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed, unless the second launch is still heard after it has been admitted | If the new process dies after the old one has ended, the player has to launch a third |
 | [W20. A player who quit while it was out kept its place, and could win](W20-quit-while-out.md) | fixed | Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum |
-| [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel, and a fault that lasts | A player who is left alone simulates each frame twice |
+| [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel with slow physics, and a fault that lasts | A player who is left alone simulates each frame twice |
 | [W25. The votes of removed seats could hide from a seat that it was misled](W25-removed-seats-vouch-for-inputs.md) | fixed | None seen |
 | [W26. A player who was out, and quit in a freeze near the line, kept its place](W26-quit-while-out-in-a-freeze.md) | fixed | The result waits a window for such a quitter, and a seat that dies at the line while it is out is last |
 | [W27. Two inputs for one frame didn't void the race if their signer was out](W27-a-fork-while-suspended.md) | fixed | A new part, in version 6 |
@@ -38,7 +38,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W45. A seat came back with an early clock, and a good line lost inputs](W45-back-with-an-early-clock.md) | fixed | None measured |
 | [W40. A restart could still undo a settled frame](W40-a-restart-undoes-a-settled-frame.md) | fixed | [R22](R22-new-process-may-not-halt.md) is a little wider |
 | [X10. One glitch in a duel left no result](X10-glitch-in-a-duel.md) | fixed | A cheat in a duel can have its rival simulate each frame twice |
-| [W46. One liar kept a quitter's seat](W46-a-liar-keeps-an-absent-seat.md) | fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter whose line is good, and open for a seat that is dead or cut off | [Version 6](../version-6.md) |
+| [W46. One liar kept a quitter's seat](W46-a-liar-keeps-an-absent-seat.md) | fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter that keeps up, and open for a seat that is dead, cut off or far behind | [Version 6](../version-6.md) |
 | [W47. Liars who left together could remove an honest seat](W47-leavers-outvote-the-rest.md) | fixed | [Version 6](../version-6.md) |
 | [W204. In Bevy, a second race ran on the first race's level](W204-bevy-last-level-stays.md) | fixed | Two games that run at once run `RollbackStartup` at each change of turn |
 | [W205. One liar's frame let a quitter keep its place](W205-a-liar-dates-a-quit.md) | fixed | Where too few honest seats report, a quit is dated by the frames that its own peer has decided |
@@ -48,7 +48,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W209. In Bevy, rollbacks made final messages of what never happened](W209-bevy-phantom-messages.md) | fixed | An observer can no longer give a restored entity an unregistered component |
 | [W210. In Bevy, a clone took over its original](W210-bevy-clone-takes-the-copy.md) | fixed | None |
 | [W211. Beside `rulings.json`, `replay` exited with 0 for damaged files](W211-replay-hides-a-bad-file.md) | fixed | None known |
-| [W253. A duellist whose game hung signed a false place](W253-a-hung-duellist-takes-a-word.md) | fixed | A duellist who leaves waits for its rival's game to come back |
+| [W253. A duellist whose game hung signed a false place](W253-a-hung-duellist-takes-a-word.md) | fixed, but for its own place in a hang of over 45 s | A duellist who leaves waits for its rival's game to come back |
 | [W254. A result that could not be read was taken for none, and a past race for a new one](W254-a-read-error-passes-for-absence.md) | fixed | None known |
 | [W257. A tab said "No result" of a race that had one](W257-a-tab-misses-the-result.md) | fixed, for as long as any rival is there | A tab on its result keeps one socket to a standing server for as long as it is open |
 | [W259. A spectator who reloaded was told "No result"](W259-a-spectator-reloads.md) | fixed | None |
@@ -56,7 +56,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W268. A restarted game was told that it had signed input 0 for old frames](W268-told-of-inputs-it-never-gave.md) | fixed | None |
 | [W312. Paused virtual machines rank those who waited last](W312-paused-machines.md) | fixed if the date shows the pause, and open if no clock does | One more reading of a clock in each call |
 | [W313. One glitch that repeats removes a player whose state is big](W313-a-glitch-in-a-big-state.md) | fixed in part | A repair hashes its own state once more |
-| [W314. Two restarts undid frames that the dead had settled](W314-two-restarts-undo-frames.md) | fixed, but beside new processes that have given no word | A result is given up for safety |
+| [W314. Two restarts undid frames that the dead had settled](W314-two-restarts-undo-frames.md) | fixed, but beside new processes that have given no word, and leavers whose games have hung | A result is given up for safety |
 | [W315. A liar hid a standstill, and the seat that gave up was last](W315-a-paced-backlog.md) | fixed | After a long standstill, a seat that is out won't time out one that it has not heard since |
 | [W420. Liars could hide a standstill from a new process](W420-liars-hide-a-wait.md) | fixed | With so few reports, a liar or a clock that has jumped can make a new process withhold its vote on a time-out |
 | [W421. A seat that was out at the finish, and dead before it, kept its place](W421-dead-before-the-finish.md) | fixed | None if the seat votes on the last frame |
@@ -198,6 +198,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D704. `peer --trace` added to a key or a result](D704-a-trace-spoils-a-key.md) | fixed | None |
 | [D705. On a stuck disk, handing in failed though the league had confirmed the paper](D705-a-stuck-disk-hides-a-receipt.md) | fixed | None |
 | [D823. Every probe was answered](D823-every-probe-was-answered.md) | fixed, and never released | None |
+| [D824. The record of spikes overwrote any file of its name](D824-spikes-overwrite-a-file.md) | fixed | Beside such a file no spikes are remembered |
 | [D863. Beside a woken game, `join` after a crash is refused, and the seat is out for over 10 s](D863-a-launch-beside-a-woken-game.md) | open | None |
 | [D902. After a split, the duellist who was left alone saved no state](D902-the-last-duellist-drops-its-state.md) | fixed | None |
 
@@ -253,7 +254,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L223. A player was called after it had left the queue, and then barred](L223-called-after-leaving.md) | fixed | None |
 | [L224. A late result took an uncertainty below 3](L224-an-uncertainty-below-three.md) | fixed | None |
 | [L225. A player who first raced in an upgrade was never found by name](L225-a-player-is-never-found-by-name.md) | fixed | Each copy reads 500 players every 2 s, so a round of a million takes 67 minutes |
-| [L226. The first copy of a result decided who was fined, and three false results shut out the true one](L226-the-first-results-decide.md) | fixed | Each copy with a new signature is verified and filed: up to eight for a race, where one was |
+| [L226. The first copy of a result decided who was fined, and three false results shut out the true one](L226-the-first-results-decide.md) | fixed, but for a fourth copy | Each copy with a new signature is verified and filed: up to eight for a race, where one was |
 | [L234. One stray file stopped every ranked rejoin](L234-a-stray-file-stops-the-rejoin.md) | fixed | None known |
 | [L239. A proxy's page about an outage ended `join`](L239-an-outage-page-ends-join.md) | fixed | With a URL that leads to some other server, `join` waits and says why |
 | [L240. While the standby was down, copies took every connection](L240-copies-take-every-connection.md) | fixed | Two more statements for each new connection |
@@ -333,7 +334,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R230. The host's new address ends the race for everyone](R230-the-hosts-new-address-ends-the-race.md) | fixed | A list of the machine's addresses twice a second |
 | [R232. With a stick, an outage of 0.8 s still kept a player out for good](R232-a-stick-and-an-outage-at-40-ms.md) | fixed | Longer runs from a seat with a stick, while it is out |
 | [R233. With a stick, a player who was cut off trails the race to its end](R233-a-stick-never-catches-up.md) | fixed | A link holds up to 90 claims that are not yet checked, and a datagram can set off 6 more checks than its own parts need |
-| [R271. If every game loads for 12 s, all leave](R271-all-games-load-at-once.md) | fixed | If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s |
+| [R271. If every game loads for 12 s, all leave](R271-all-games-load-at-once.md) | fixed, but for a hang that begins 3.5 to 11 s before the finish | If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s |
 | [R272. A leaver ends `no_quorum` in a race that has a result](R272-a-deaf-leaver-waits-a-minute.md) | fixed, unless it stays deaf for over 11 s after the finish | A removed seat can keep the rest lingering for 11 s, as a member could |
 | [R302. A relay's death has its players ranked last](R302-a-relays-death-removes-its-players.md) | fixed wherever there is a second relay, as there is by default | [That of detours](../detours.md#what-it-costs) |
 | [R303. Among three, a restarted seat that loses a link costs the result](R303-a-restart-loses-a-link.md) | fixed, unless the link is cut both ways | None that was measured |
@@ -363,9 +364,11 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R665. With the server dead, two new addresses in a few seconds removed a guest by the link](R665-two-new-addresses.md) | fixed | Where there are several paths, the end of an outage can be noticed a second later |
 | [R666. In C, a launch beside a frozen game failed on its port](R666-a-frozen-game-keeps-the-port.md) | fixed, unless only the first port can be reached and the frozen game is never ended | A port that a router forwards is not the new one |
 | [R707. Among twelve on thin lines, a rejoiner gives up and is removed](R707-a-long-fetch-among-twelve.md) | fixed | A peer that never catches up stays for as long as the race moves |
+| [R800. A leaver that woke was let go on the inputs of the dead](R800-a-leaver-wakes-beside-a-crash.md) | fixed | A leave in a pause or a freeze can take 0.8 s longer |
 | [R821. A process took its own lock for a frozen one's](R821-a-process-takes-its-own-lock-for-a-frozen-one.md) | fixed, and never released | None |
 | [R822. A seat that wrote from several ports was followed only by luck](R822-only-the-last-probe-was-answered.md) | fixed, and never released | None |
 | [R840. A returning seat's old blame benched a steady one](R840-late-blame.md) | fixed | What a seat waits while it is out is charged to nobody |
+| [R842. Among four, a hung game and a short restart leave no result](R842-a-hang-and-a-restart.md) | open | None |
 | [R861. A woken game that never heard of its successor marked the race over](R861-a-woken-game-that-hears-nobody.md) | fixed | If the first process keeps the seat after all and ends with no result, it goes on to no next race, and the next `join` looks for that race first |
 | [R862. A replaced game whose window was left open barred every later `join`](R862-a-replaced-window-keeps-the-folder.md) | fixed | None |
 | [R864. A tab that had its key waited 4 s for a slow disk, and was removed](R864-a-tab-waits-for-its-disk.md) | fixed, for a tab that reloads or comes back from another page | Over plain `http` with a slow disk, it may miss a tab that has taken the seat over and frozen, all within those 10 s |
@@ -389,6 +392,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [C511. The gate's output hid what had failed, and two lanes could take one port](C511-the-gate-hid-its-failures.md) | fixed | A run that fails takes as long as one that passes |
 | [C512. The model's rare mutants hang on their seeds](C512-rare-mutants-hang-on-seeds.md) | fixed in part | None |
 | [C513. The audit flagged a latecomer's vote](C513-a-latecomers-vote.md) | fixed | None |
+| [C825. A gang that hid a fork was mostly removed before it had made one](C825-a-gang-that-hid-no-fork.md) | fixed, and never released | On a far network a gang cuts some terms short |
 | [C841. Three new excuses of the checker were too wide](C841-three-wide-excuses.md) | fixed | None |
 | [C860. A test of the C binding demanded a draw that a pause of its own process spoils](C860-a-draw-by-luck.md) | fixed | None |
 | [C900. The audit blamed the library for inputs that a busy machine had held up](C900-the-audit-blamed-a-busy-machine-on-the-library.md) | fixed | None |
