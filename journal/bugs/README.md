@@ -29,7 +29,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W18. `replay` confirmed a win for a seat that had crashed at 1 s](W18-replay-confirms-false-finishers.md) | fixed | None |
 | [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed, unless the second launch is still heard after it has been admitted | If the new process dies after the old one has ended, the player has to launch a third |
 | [W20. A player who quit while it was out kept its place, and could win](W20-quit-while-out.md) | fixed | Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum |
-| [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel with slow physics, and a fault that lasts | A player who is left alone simulates each frame twice |
+| [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel with slow physics or a hitch, and a fault that lasts | A player who is left alone simulates each frame twice |
 | [W25. The votes of removed seats could hide from a seat that it was misled](W25-removed-seats-vouch-for-inputs.md) | fixed | None seen |
 | [W26. A player who was out, and quit in a freeze near the line, kept its place](W26-quit-while-out-in-a-freeze.md) | fixed | The result waits a window for such a quitter, and a seat that dies at the line while it is out is last |
 | [W27. Two inputs for one frame didn't void the race if their signer was out](W27-a-fork-while-suspended.md) | fixed | A new part, in version 6 |
@@ -372,6 +372,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R861. A woken game that never heard of its successor marked the race over](R861-a-woken-game-that-hears-nobody.md) | fixed | If the first process keeps the seat after all and ends with no result, it goes on to no next race, and the next `join` looks for that race first |
 | [R862. A replaced game whose window was left open barred every later `join`](R862-a-replaced-window-keeps-the-folder.md) | fixed | None |
 | [R864. A tab that had its key waited 4 s for a slow disk, and was removed](R864-a-tab-waits-for-its-disk.md) | fixed, for a tab that reloads or comes back from another page | Over plain `http` with a slow disk, it may miss a tab that has taken the seat over and frozen, all within those 10 s |
+| [R904. An honest duel had no result after both games were wrong for a moment](R904-a-duel-waits-for-ever.md) | fixed | None |
 
 ## The checks
 

@@ -1,6 +1,6 @@
 # W24. A glitch that nobody contradicts goes into the result
 
-**State:** fixed, but for a liar in a duel with slow physics, and a fault that lasts. **Found by:** a tester.
+**State:** fixed, but for a liar in a duel with slow physics or a hitch, and a fault that lasts. **Found by:** a tester.
 
 ## How it showed
 One bit flipped in a duellist's state, and its rival left before the next checkpoint. The result verified, and `skidline replay` rejected it, in 2 of 2 real races. The same comes of a glitch at any time after the others have left.
@@ -14,6 +14,10 @@ A seat that can be a quorum's only honest signer, as among three or alone, votes
 those is honest, or a [rerun](W15-one-glitch-and-a-liar.md) has come to it again. Its marks go first, and make no certificate. So in a sound race the three learn from those that they agree, and rerun only the last frames, for which no mark stands.
 
 A duellist does the same, with its rival taken for a liar, until one of its reruns has lasted for over 45 beats (`Recovery::is_slow`). In `glitch-and-a-liar-in-a-duel` the glitch was in 20 results of 20, and is now in none.
+
+A tester found a gap: the beats of a hitch count too, and `is_slow` never clears. So with 0.5 ms of physics, one hitch of 0.9 s just after a checkpoint let a later glitch into the result, in 3 of 3 (`one-hitch-ends-the-reruns`, which is expected to fail).
+Left to try: count no beats while the game is away, or try a rerun again later. The fix also caused [R904](R904-a-duel-waits-for-ever.md).
+No test shows any longer that a duel's `Diverged` is taken back after a repair.
 
 ## Tests
 The W24 rows of `crates/lab/tests/bugs/table.rs`. `a_liar_in_a_duel_with_slow_physics_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail, as are the other W24 tests there, such as a fault that lasts, and the stall with slow physics among three (54%, where it was 1.4%). `skidline check` passes such races.

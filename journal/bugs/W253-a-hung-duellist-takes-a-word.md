@@ -26,3 +26,4 @@ The wait only withholds a vote, so it has no model of its own.
 
 ## Cost
 A duellist who leaves waits for its rival's game to come back. If it leaves a hung game of its own, its rival waits 45 s for the race to go on, where it was 11.
+A rival who leaves in that wait has no result, which version 5 had after 11 s. A tester showed that in 3 of 3, and `the-rival-leaves-the-wait` is expected to fail. Left to try: concede before going as deserted.
