@@ -15,4 +15,4 @@ A stream and the loose cells share one copy, which lasts until both have dropped
 `a_fetch_erases_no_cell_that_did_not_count` in `crates/sync/src/node/tests/forks.rs`, the model's mutants `loose_cells_kept_for_less` and `the_streams_copy_will_do`, and `fuzz/tests/memory.rs`, whose limits are as they were.
 
 ## Cost
-One more allocation for each claim.
+One more allocation for each claim. For one peer and second, that is 1,377 → 1,432 on `metro`, 3,963 → 4,462 with a stick, and 2,264 → 2,327 on `world`. The limits of `crates/bench/tests/cost.rs` rose by just that.

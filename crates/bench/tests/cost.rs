@@ -45,17 +45,17 @@ fn hold(name: &str, stick_bits: u32, limits: [u64; 3]) {
 
 #[test]
 fn metro() {
-    hold("metro", 0, [41_500, 63, 1_400]);
+    hold("metro", 0, [41_500, 63, 1_455]);
 }
 
 #[test]
 fn metro_with_a_stick() {
-    hold("metro", 16, [62_300, 527, 4_100]);
+    hold("metro", 16, [62_300, 527, 4_599]);
 }
 
 #[test]
 fn world() {
-    hold("world", 0, [58_600, 70, 2_300]);
+    hold("world", 0, [58_600, 70, 2_363]);
 }
 
 /// Eight sessions 20 ms apart, whose players touch nothing. A beat is calm if it makes and checks no signature,
