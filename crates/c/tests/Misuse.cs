@@ -103,6 +103,28 @@ static class Misuse
         stayer.Abandon();
     }
 
+    static void APeerWhoseSendHasFailedLeavesPolitely(bool inBackground)
+    {
+        var leaver = InADuel(new Counter(), "-7" + inBackground, out var stayer, out var staying, out var pipe);
+        var failures = 1;
+        Pipe.OnSend = it =>
+        {
+            if (it == pipe && failures-- > 0) throw new IOException();
+        };
+        Throws<IOException>(() =>
+        {
+            for (; !leaver.Refresh(0).Done; Thread.Sleep(8)) stayer.Refresh(0);
+        });
+        Pipe.OnSend = null;
+        if (inBackground) leaver.DisposeInBackground();
+        var thread = new Thread(leaver.Dispose);
+        thread.Start();
+        while (!staying.SawRemoval && !stayer.Refresh(0).Done) Thread.Sleep(8);
+        thread.Join();
+        Expect(staying.SawRemoval);
+        stayer.Abandon();
+    }
+
     static void ABrokenPeerIsDisposedOfInTheBackground()
     {
         ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
@@ -123,13 +145,15 @@ static class Misuse
         Expect(!back.IsEmpty);
     }
 
-    static Peer InADuel(Counter leaving, string folder, out Peer stayer)
+    static Peer InADuel(Counter leaving, string folder, out Peer stayer) => InADuel(leaving, folder, out stayer, out _, out _);
+
+    static Peer InADuel(Counter leaving, string folder, out Peer stayer, out Counter staying, out Pipe leavers)
     {
         ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
         Func<string, Pipe, Options> seat = (name, pipe) =>
             new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name + folder, Transport = pipe };
-        var leaver = new Peer(leaving, seat("zürich", new Pipe { In = back, Out = there }));
-        stayer = new Peer(new Counter(), seat("other", new Pipe { In = there, Out = back }));
+        var leaver = new Peer(leaving, seat("zürich", leavers = new Pipe { In = back, Out = there }));
+        stayer = new Peer(staying = new Counter(), seat("other", new Pipe { In = there, Out = back }));
         for (; leaver.Refresh(0).Frame < 9; Thread.Sleep(8)) stayer.Refresh(0);
         return leaver;
     }
@@ -266,6 +290,10 @@ static class Misuse
         DisposingLeavesPolitely(false);
         WriteRoster(keys);
         DisposingLeavesPolitely(true);
+        WriteRoster(keys);
+        APeerWhoseSendHasFailedLeavesPolitely(false);
+        WriteRoster(keys);
+        APeerWhoseSendHasFailedLeavesPolitely(true);
         WriteRoster(keys);
         ABrokenPeerIsDisposedOfInTheBackground();
         WriteRoster(keys);

@@ -54,6 +54,7 @@ namespace Skidline
         public Func<int, int, ulong> Inputs;
 
         public bool HasThrown => Volatile.Read(ref thrown) != null;
+        public bool IsSpoiled => isSpoiled;
 
         public Callbacks(Game game)
         {

@@ -147,7 +147,7 @@ namespace Skidline
         /// <summary>Disposes of it at once, unless it is leaving in the background. The others take that for a crash.</summary>
         public void Abandon() => End(Native.skidline_peer_abandon);
 
-        Func<ulong, Code> Ender() => callbacks.HasThrown ? (Func<ulong, Code>)Native.skidline_peer_abandon : Native.skidline_peer_free;
+        Func<ulong, Code> Ender() => callbacks.IsSpoiled ? (Func<ulong, Code>)Native.skidline_peer_abandon : Native.skidline_peer_free;
 
         // Even with no handle: a transport that waited for the leaver would wait for itself, and so is told Busy.
         void End(Func<ulong, Code> free)
