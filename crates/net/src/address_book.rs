@@ -24,7 +24,8 @@ pub(crate) struct AddressBook {
     /// From an earlier process, for seats that this one has yet to hear.
     recalled: Addresses,
     is_heard: PerSeat<bool>,
-    known: PerSeat<Option<SocketAddr>>,
+    /// What the transport last said of each seat. Its first word is the roster's, and no news.
+    known: PerSeat<Option<Option<SocketAddr>>>,
     unwritten: Addresses,
 }
 
@@ -43,8 +44,8 @@ impl AddressBook {
 
     /// Takes the address at which the transport has `seat`, and gives another to try.
     pub fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr> {
-        let before = std::mem::replace(&mut self.known[seat], known);
-        if let Some(moved) = known.filter(|&it| before.is_some_and(|before| before != it)) {
+        let before = self.known[seat].replace(known);
+        if let Some(moved) = known.filter(|_| before.is_some_and(|it| it != known)) {
             self.unwritten.insert(seat, moved);
         }
         self.recalled.get(&seat).copied().filter(|&it| !self.is_heard[seat] && Some(it) != known)
