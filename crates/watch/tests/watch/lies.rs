@@ -411,3 +411,26 @@ fn a_feed_that_is_a_little_slow_is_left_once_it_is_far_behind() {
     assert_eq!(news[0], News::Fed(address(LIAR)));
     assert!(news.contains(&News::Left(address(LIAR))));
 }
+
+/// The honest feed can be reached from when the spectator has a place at the second liar.
+#[test]
+#[should_panic(expected = "known issue D1082")]
+fn two_feeds_that_withhold_only_the_result_do_not_cost_it() {
+    let plan = plan(4, 8, "");
+    let mut stadium = Stadium::new(&plan);
+    stadium.admit(at(0.0), [HONEST, LIAR, LIAR + 1], &Options::default());
+    let mut liars = [LIAR, LIAR + 1].map(|port| Liar::new(&plan, stadium.port(port)));
+    let mut edit = |item: Item, _: &Known| match item {
+        Item::Result(_) => Vec::new(),
+        _ => item.to_bytes(),
+    };
+    let record = stadium.run(|stadium, _| {
+        let feeds = stadium.fans[0].count(|it| matches!(it, News::Fed(_)));
+        stadium.air.borrow_mut().down = (feeds < 2).then_some(HONEST).into_iter().collect();
+        liars.iter_mut().for_each(|it| it.tick(&mut edit));
+    });
+    let fan = &mut stadium.fans[0];
+    assert!(fan.count(|it| matches!(it, News::Fed(_))) >= 2, "{:?}", fan.news);
+    assert!(fan.news.contains(&News::Fed(address(HONEST))), "known issue D1082: {:?}", fan.news);
+    fan.ended_as(&record);
+}
