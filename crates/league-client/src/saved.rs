@@ -166,8 +166,8 @@ pub fn save_link(data: &DataFolder, link: &Link) -> Result<(), Error> {
 
 /// Those that can be read.
 pub(crate) fn saved_links(data: &DataFolder) -> Vec<Link> {
-    let read = |kind| read_json(&link_path(data, kind)).ok();
-    [LinkKind::Replay, LinkKind::Live].into_iter().map_while(read).flatten().collect()
+    let read = |kind| read_json(&link_path(data, kind)).ok().flatten();
+    [LinkKind::Replay, LinkKind::Live].into_iter().filter_map(read).collect()
 }
 
 fn link_path(data: &DataFolder, kind: LinkKind) -> PathBuf {

@@ -67,6 +67,17 @@ async fn a_link_comes_back_with_its_race() {
 }
 
 #[tokio::test]
+async fn a_link_that_cannot_be_read_keeps_no_other_back() {
+    let (field, folder) = (Field::open("--seats 2").await, tempfile::tempdir().unwrap());
+    let (race, data) = (field.race().await, DataFolder::new(folder.path()));
+    let link = Link { kind: LinkKind::Live, url: "https://ann.example/".into() };
+    save_link(&data, &link).unwrap();
+    put(folder.path(), "replay-link.json", "");
+    field.copies[0].offer_saved_links(&race.keys[0], race.id(), &data).await.unwrap();
+    assert_eq!(field.page(&race).await.links, [(0, link)]);
+}
+
+#[tokio::test]
 async fn thousands_of_old_receipts_hide_no_loss_however_low_the_rate() {
     let field = Field::open("--seats 2").await;
     let (race, league) =
