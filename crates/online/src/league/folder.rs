@@ -117,8 +117,13 @@ impl Folder {
         };
         let look =
             move |race: &PathBuf| called(race, &league).unwrap_or_else(|it| give_up(race, it));
-        // Nobody is called while it is in a race, so only the latest matters.
-        let latest = unless_stuck(OPENING, move || Ok(races.iter().rev().find_map(look)));
+        // Nobody is called while it is in a race, so only the latest matters. The names say which that is
+        // by the league's clock, and the files by this machine's. Either may have gone back.
+        let latest = unless_stuck(OPENING, move || {
+            let by_name = races.iter().rev().find_map(look).filter(|&(_, may_be_on)| may_be_on);
+            let saved = |race: &&PathBuf| race.join(CALL).metadata().ok()?.modified().ok();
+            Ok(by_name.or_else(|| called(races.iter().max_by_key(saved)?, &league).ok()?))
+        });
         let (signed, may_be_on) = latest.unwrap_or_else(|it| give_up(&self.path, it))?;
         may_be_on.then_some(signed)
     }

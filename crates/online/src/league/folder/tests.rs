@@ -1,5 +1,5 @@
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use serde_json::json;
 use skidline_league_client::Call;
@@ -97,4 +97,24 @@ fn no_race_is_looked_at_once_a_later_one_has_been_called() {
     }
     fs::write(races.join("19b").join(OVER), "").unwrap();
     assert!(open(data.path(), league.public()).unwrap().unfinished().is_none());
+}
+
+/// A race's name is the time of its call by the league's clock, and its file has the time by the player's.
+#[test]
+fn the_last_race_is_rejoined_though_either_clock_has_gone_back() {
+    for (earlier, last, minutes_ago) in [("19b", "19a", [9, 1]), ("19a", "19b", [1, 9])] {
+        let (data, league) = (tempfile::tempdir().unwrap(), fresh_key());
+        let races = data.path().join(format!("league-{:?}", league.public()));
+        for (name, minutes) in [earlier, last].into_iter().zip(minutes_ago) {
+            let keys = [fresh_key().public(), fresh_key().public()];
+            let roster = Roster::new(name, &keys, &[fresh_life(), fresh_life()]).unwrap();
+            let call = Signed::seal(&league, &Call { roster, seconds: 3600, entrants: Vec::new() });
+            save_call(&DataFolder::new(races.join(name)), &call).unwrap();
+            let saved = SystemTime::now() - Duration::from_mins(minutes);
+            File::open(races.join(name).join(CALL)).unwrap().set_modified(saved).unwrap();
+        }
+        fs::write(races.join(earlier).join(OVER), "").unwrap();
+        let found = open(data.path(), league.public()).unwrap().unfinished();
+        assert_eq!(found.unwrap().open::<Call>(&league.public()).unwrap().roster.race(), last);
+    }
 }
