@@ -92,6 +92,20 @@ fn a_duellist_who_is_dropped_leaves_politely_and_the_other_wins() {
 }
 
 #[test]
+#[should_panic = "known issue D1086"]
+fn one_who_stops_as_in_a_crash_leaves_the_rulings_that_its_replay_needs() {
+    let folder = tempfile::tempdir().unwrap();
+    let players = thread::scope(|scope| {
+        let racing = players::<2>(&folder, Threads::One).map(|it| scope.spawn(|| play_to(it, 30)));
+        racing.map(|it| it.join().unwrap())
+    });
+    let key = players[0].roster().key(players[0].seat()).unwrap().to_string();
+    players.into_iter().for_each(Player::abandon);
+    let rulings = DataFolder::new(folder.path().join(key)).rulings_path();
+    assert!(rulings.exists(), "known issue D1086");
+}
+
+#[test]
 fn a_duellist_does_not_give_way_to_a_launch_that_was_never_let_in() {
     let folder = tempfile::tempdir().unwrap();
     let [mut leaver, other] = thread::scope(|scope| {
