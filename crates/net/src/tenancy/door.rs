@@ -5,12 +5,12 @@ use std::{fs, io};
 
 use super::{free_name, unless_gone};
 use crate::DataFolder;
-use crate::lookup::{is_there, list_folder};
+use crate::lookup::list_folder;
 
 const NAME: &str = "door-";
 
 /// An empty folder `door-ID/` in the data folder. The system refuses any path by `door-ID/../` once that is gone,
-/// so nothing is done through it after it is shut. Windows takes out the `..` without looking, so there it stops nobody.
+/// so nothing is begun through it after it is shut. Windows takes out the `..` without looking, so there it stops nobody.
 pub struct Door {
     path: PathBuf,
     /// The data folder, as it is reached through this door. Once that is shut, it seems empty.
@@ -22,10 +22,6 @@ impl Door {
         let path = top.path().join(format!("{NAME}{}", crate::fresh_life()));
         fs::create_dir(&path)?;
         Ok(Door { top: DataFolder::new(path.join("..")), path })
-    }
-
-    pub fn is_shut(&self) -> bool {
-        is_there(&self.path).is_ok_and(|it| !it)
     }
 
     pub fn shut_all_others(&self) -> io::Result<()> {

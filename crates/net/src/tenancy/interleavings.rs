@@ -72,13 +72,17 @@ fn parted(top: &DataFolder, races: &[Roster]) -> Option<String> {
         .map(|it| it.race().into())
 }
 
+fn races<const N: usize>(names: [&str; N]) -> [Roster; N] {
+    names.map(|name| {
+        let keys = [fresh_key().public(), fresh_key().public()];
+        Roster::new(name, &keys, &[Default::default(); 2]).unwrap()
+    })
+}
+
 /// The second race is stopped, and then the third. One of them goes on alone, as if the other were dead. Then that wakes.
 #[test]
 fn two_takeovers_part_no_race_from_its_files_wherever_they_are_stopped() {
-    let races = ["first", "second", "third"].map(|name| {
-        let keys = [fresh_key().public(), fresh_key().public()];
-        Roster::new(name, &keys, &[Default::default(); 2]).unwrap()
-    });
+    let races = races(["first", "second", "third"]);
     let run = |looks: [usize; 2], order: [usize; 2]| {
         let folder = tempfile::tempdir_in("/dev/shm").unwrap();
         let top = DataFolder::new(folder.path());
@@ -98,4 +102,27 @@ fn two_takeovers_part_no_race_from_its_files_wherever_they_are_stopped() {
             scope.spawn(move || assert!((0..).take_while(|&it| both_ways(it)[0]).count() > 0));
         }
     });
+}
+
+/// The system has looked up its paths by then, so the door no longer stops it.
+#[test]
+fn a_move_that_was_under_way_as_its_door_was_shut_may_end_at_any_moment() {
+    let races = races(["first", "second"]);
+    let run = |looks| {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let top = DataFolder::new(folder.path());
+        Taker::start(&top, &races[0], usize::MAX).finish(&top, &races[0]);
+        let aside = make_earlier(&top).unwrap();
+        fs::create_dir(aside.path().join("moving")).unwrap();
+        let taker = Taker::start(&top, &races[1], looks);
+        // A move finds nothing once the label has gone.
+        let is_moved = !aside.owner_path().exists();
+        if is_moved {
+            fs::rename(top.owner_path(), aside.owner_path()).unwrap();
+        }
+        taker.finish(&top, &races[1]);
+        assert_eq!(parted(&top, &races), None, "after {looks} looks");
+        is_moved
+    };
+    assert!((0..).take_while(|&it| run(it)).count() > 0);
 }

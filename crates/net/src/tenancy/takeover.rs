@@ -3,6 +3,7 @@
 //! A taker opens a [`Door`], shuts all others, and does everything through its own. So only one is at work, and one
 //! that was stopped does nothing when it wakes. What it leaves at any step tells the next how to go on: the last race's
 //! label goes first, to the one `earlier-N/` that has the empty folder `moving/`, which stays until all else has followed.
+//! A step that the system had begun when its door was shut still ends. The next taker may then miss a file, and begins again.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -17,7 +18,7 @@ use crate::data_folder::Owner;
 use crate::durable::{own_partial, sync_folder, sync_name, write_synced};
 use crate::lookup::{is_plain_file, is_there};
 
-/// How long a taker whose door was shut leaves the work to whoever shut it. That doubles each time, for slow disks.
+/// How long a taker that has met another leaves the work to that one. That doubles each time, for slow disks.
 const GIVING_WAY: Duration = Duration::from_millis(10);
 const TRIES: u32 = 14;
 
@@ -53,9 +54,7 @@ fn keep_trying(
         match take_through(&door, last, new_label) {
             Ok(true) => return sync_name(&top.owner_path()).map(|()| Owner::of(roster)),
             Ok(false) => {}
-            Err(error) if is_gone(&error) && door.is_shut() => {
-                std::thread::sleep(GIVING_WAY * (1 << nth))
-            }
+            Err(error) if is_gone(&error) => std::thread::sleep(GIVING_WAY * (1 << nth)),
             Err(error) => return Err(error),
         }
     }
@@ -74,9 +73,11 @@ fn take_through<'a>(
         return Ok(false);
     }
     let mut aside = top.with_earlier()?.into_iter().skip(1).find(is_being_filled);
+    // In this order, a label that is on its way there is not seen twice.
+    let has_a_label = aside.as_ref().is_some_and(|it| is_there(&it.owner_path()).unwrap_or(true));
     if is_plain_file(&top.owner_path())? {
         // A program that knows no doors has come since that takeover.
-        if let Some(other) = aside.take_if(|it| is_there(&it.owner_path()).unwrap_or(true)) {
+        if let Some(other) = aside.take_if(|_| has_a_label) {
             fs::remove_dir(mark(&other))?;
         }
         door.pass(&top.owner_path(), made(&mut aside, top)?)?;
