@@ -101,7 +101,8 @@ fn no_missing_or_stuck_disk_keeps_a_launch_out() {
     assert!(SeatLock::take_in(vec!["/dev/null/nowhere".into()], "seat".into(), true).is_ok());
     // Opening a pipe waits for a reader, and none comes.
     let pipe = own_folder(place.path()).unwrap().join("seat");
-    assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
+    // Not by the command: a child that is starting holds every lock and pipe of the other tests.
+    nix::unistd::mkfifo(&pipe, nix::sys::stat::Mode::S_IRWXU).unwrap();
     assert!(wait_for(&place, "seat") < FROZEN);
 }
 

@@ -1,4 +1,3 @@
-use std::process::Command;
 use std::time::{Instant, SystemTime};
 
 use serde_json::json;
@@ -18,7 +17,7 @@ fn a_stuck_disk_holds_the_call_for_less_than_the_rivals_wait() {
     let call = Call { roster, seconds: 60, entrants: Vec::new() };
     let (signed, its) = (Signed::seal(&league, &call), folder.of("a").unwrap());
     fs::create_dir_all(&its).unwrap();
-    assert!(Command::new("mkfifo").arg(its.join("roster.json")).status().unwrap().success());
+    nix::unistd::mkfifo(&its.join("roster.json"), nix::sys::stat::Mode::S_IRWXU).unwrap();
     // A busy machine can make a wait longer, but never shorter.
     let is_in_time = |_| {
         let began = Instant::now();
