@@ -8,7 +8,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender, channel, sync_channel};
 use std::time::{Duration, SystemTime};
 use std::{env, io, thread};
 
@@ -25,8 +25,8 @@ const FROZEN: Duration = Duration::from_secs(3);
 const GLANCE: Duration = Duration::from_millis(250);
 /// How often a lock is tried. A process that has been killed holds it for a moment more.
 const RETRY: Duration = Duration::from_millis(5);
-/// How long the disk may take over one look.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// How many beats the disk may take over one look.
+const PATIENCE: usize = 5;
 /// A file that has had no stamp for this long is removed, unless it is locked.
 const FORGOTTEN: Duration = Duration::from_secs(3600);
 
@@ -127,10 +127,15 @@ impl SeatLock {
         };
         let _there_is_then_no_answer =
             thread::Builder::new().name("skidline-lock".into()).spawn(keep);
-        let mut answers = std::iter::from_fn(|| answers.recv_timeout(PATIENCE).ok());
+        let mut answers = std::iter::from_fn(|| next_answer(|it| answers.recv_timeout(it)));
         let has_passed = answers.find_map(|it| it).unwrap_or(Ok(false))?;
         Ok(SeatLock { beats, next_beat: now(), passing, has_passed })
     }
+}
+
+/// It waits a beat at a time, so that a pause of this whole process is not taken for a stuck disk.
+fn next_answer(wait: impl FnMut(Duration) -> Result<Answer, RecvTimeoutError>) -> Option<Answer> {
+    std::iter::repeat_n(BEAT, PATIENCE).map(wait).find_map(Result::ok)
 }
 
 /// All that waits for a disk. It ends with the [`SeatLock`].

@@ -1,8 +1,13 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use tempfile::{TempDir, tempdir};
+use tempfile::TempDir;
 
 use super::*;
+
+/// Where real locks are. A disk that is slow for half a second lets every launch in.
+fn tempdir() -> io::Result<TempDir> {
+    tempfile::tempdir_in(&places()[0])
+}
 
 fn take(place: &TempDir, name: &str) -> Result<SeatLock, SeatTaken> {
     SeatLock::take_in(vec![place.path().into()], name.into(), true)
@@ -164,4 +169,11 @@ fn a_first_life_knows_that_another_process_may_have_its_port() {
     let no_beats = channel().1;
     keep(&places, "seat", false, answer, no_beats, &Passing::default()).unwrap();
     assert_eq!(answers.recv(), Ok(Some(Ok(true))));
+}
+
+#[test]
+fn a_launch_that_is_paused_itself_still_hears_that_the_seat_is_taken() {
+    // It wakes before the thread that looks at the lock.
+    let mut waits = [Err(RecvTimeoutError::Timeout), Ok(Some(Err(SeatTaken)))].into_iter();
+    assert_eq!(next_answer(|_| waits.next().unwrap()), Some(Some(Err(SeatTaken))));
 }
