@@ -23,11 +23,14 @@ The proxy's holds count. The seat's own count if the machine woke some process o
 So a seat's own work, a short hold and a long block now excuse nothing. A block of under a second on a busy machine still passes for a hold ([C334](C334-excuses-pass-for-held.md)).
 In nine losses of loaded races, holds had taken 0.7 of the spare time or more.
 
+A review found that any hold then excused a far seat, whose line has next to nothing to spare. So the holds must also be over two frames, unless the seat had lost an input in the 3 s before, when its jurors wait for nothing.
+On 57 drawn networks, a seat with under 50 ms to spare was paused ten times in the simulator. Pauses of 34 ms lost an input on none, those of 50 ms on two, and those of 67 ms on six.
+
 Tried first: to keep the comparison with the rest, and add the `held` line. That mended only the first row.
 The kernel's figures, which the rig uses, were not taken: `skidline race` starts the peers, and the audit does not know their ids.
 
 ## Tests
-Four spoiled records in `spoil.py` must be flagged: a quiet machine, a short hold, a hold at another time, and a long one alone. A fifth must pass, and did not before.
+Five spoiled records in `spoil.py` must be flagged: a quiet machine, a short hold, a hold at another time, a long one alone, and 20 ms on a far line. Two more must pass.
 
 ## Cost
 None.

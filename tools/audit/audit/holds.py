@@ -7,6 +7,10 @@ from .record import SECOND, Record, only
 FRAME = SECOND / 60
 # The input delay and the rollback.
 IN_TIME = 8 * FRAME
+# Even on a line with no time to spare, the jurors wait out a hold of this length.
+WAITED_OUT = 2 * FRAME
+# For so many frames after a drop they wait no longer than the line needs.
+PROBATION = 3 * 60
 
 
 def was_busy(race: Record) -> bool:
@@ -33,7 +37,7 @@ def spare(race: Record, seat: int) -> float:
     return IN_TIME - 1000 * (farthest + network["jitter_ms"] / 2)
 
 
-def was_held_up(race: Record, seat: int, frame: int) -> bool:
+def was_held_up(race: Record, seat: int, frame: int, lost: list[int]) -> bool:
     """Whether holds of the seat or the proxy, just there, took half of its spare time. Short ones have no line."""
     signed = [e["t"] for other in race.steady for e in only(race.traces[other], "input") if e["frame"] == frame]
     if not signed:
@@ -42,4 +46,5 @@ def was_held_up(race: Record, seat: int, frame: int) -> bool:
     own = holds(race, seat, since, until) if was_busy(race) else []
     held = sum(line["us"] for line in own if is_credible(race, seat, line))
     held += sum(off - on for on, off in race.proxy_holds if since < off and on < until)
-    return 2 * held > spare(race, seat)
+    is_on_probation = any(frame - PROBATION <= earlier < frame for earlier in lost)
+    return 2 * held > spare(race, seat) and (held > WAITED_OUT or is_on_probation)

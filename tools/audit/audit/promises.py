@@ -318,7 +318,7 @@ def bystanders_lose_no_input(race):
         frames = sorted(frame for frame in race.history if frame < race.forked_at)
         lost = [frame for frame in frames if seat not in counted(race.history[frame])]
         for frame in (frame for frame in lost if frame - 1 not in lost and is_on_a_good_line(race, seat)):
-            if was_held_up(race, seat, frame):
+            if was_held_up(race, seat, frame, lost):
                 race.skipped["lost inputs of a seat that the machine held up"] += 1
             else:
                 yield f"steady seat {seat} lost its input in frame {frame}, and {len(lost)} in all"

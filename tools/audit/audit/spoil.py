@@ -122,11 +122,12 @@ def drop_unjudged(race):
             trace.insert(trace.index(settle), {"t": settle["t"], "ev": "drop", "seat": 1, "frame": 30, "frames": 1})
 
 
-def drop_when_held(held_s: float, woken_s: float, after_s: float = 0) -> Callable[[Record], None]:
+def drop_when_held(held_s: float, woken_s: float, after_s: float = 0, delay_ms: int = 20) -> Callable[[Record], None]:
     """The bystander says that it was held, from when it signed that input. Another seat was once woken late."""
 
     def spoil(race: Record) -> None:
         drop_unjudged(race)
+        race.scenario["network"]["delay_ms"] = [[delay_ms]]
         signed = next(event["t"] for event in only(race.traces[1], "input") if event["frame"] == 30)
         race.traces[1].append({"t": signed + (after_s + held_s) * SECOND, "ev": "held", "us": held_s * SECOND})
         line(race, 0, "end")["wake_late_us"] = {"max": woken_s * SECOND}
@@ -240,6 +241,7 @@ FOLDERS = [
     (promises.bystanders_lose_no_input, EVENTFUL, drop_when_held(0.04, woken_s=0.04)),
     (promises.bystanders_lose_no_input, EVENTFUL, drop_when_held(0.15, woken_s=0.04, after_s=0.3)),
     (promises.bystanders_lose_no_input, EVENTFUL, drop_when_held(2, woken_s=0.04)),
+    (promises.bystanders_lose_no_input, EVENTFUL, drop_when_held(0.02, woken_s=0.04, delay_ms=120)),
     (promises.drops_are_reported, EVENTFUL, drop(0, "drop")),
     (promises.drops_are_reported, EVENTFUL, report_late),
     (promises.the_heard_are_kept, EVENTFUL, lambda race: race.faults[2].update(kind="delay")),
@@ -328,8 +330,9 @@ def unnoticed(binary, folder):
         spoil(race := read(good))
         if not any(check(race)):
             yield f"{check.__name__} passed spoiled record {number}"
-    drop_when_held(0.15, woken_s=0.04)(race := read(EVENTFUL))
-    yield from (f"a busy machine held it at work, but {text}" for text in promises.bystanders_lose_no_input(race))
+    for excused in drop_when_held(0.15, woken_s=0.04), drop_when_held(0.04, woken_s=0.04, delay_ms=120):
+        excused(race := read(EVENTFUL))
+        yield from (f"a busy machine held it at work, but {text}" for text in promises.bystanders_lose_no_input(race))
     for number, (good, spoil) in enumerate(RESULTS):
         race = read(good)
         spoil(race.results[0])
