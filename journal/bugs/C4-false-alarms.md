@@ -58,6 +58,15 @@ These are rows of the table too. Each was mended by telling the checker a fact t
 
 One more was once listed here, and is no false alarm: one liar among five or seven, and a cut, can have both sides settle. It stays flagged, as X5.
 
+## On a starved machine
+
+The gate's 100 drawn races were run at once on 8 cores, at a load of 60 to 200. Two were flagged. Both have physics of 2 ms a frame, and neither is flagged on 12 seeds of the simulator. Nothing was changed for them.
+
+| it flagged | what had happened |
+|---|---|
+| A player who was told nothing for 20 s | The process was held for 19 of them, and the notice waits behind the frames that its game has yet to step. That clause takes off pauses, but no holds |
+| No result beside a timely quorum | The race made 209 frames in 37 s, and two liars withheld everything. The rest then waited for those as for seats that may have given up ([X7](X-no-fix.md)). The checker excuses that only for a seat without a process or a path |
+
 ## Tests that failed by chance
 
 A test of the Bevy example demanded that a returning bot hits somebody, and failed in 1 run of 18. It now demands a throw.

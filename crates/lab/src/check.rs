@@ -3,6 +3,7 @@
 mod abandonment;
 mod certificates;
 mod ending;
+mod hangs;
 mod inputs;
 mod leavers;
 mod pace;

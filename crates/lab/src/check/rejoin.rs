@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use skidline_sync::{Certified, Frame, Seat, Why};
 
-use super::{Found, certificates, removals};
+use super::{Found, certificates, hangs, removals};
 use crate::evidence::{
     Evidence, Moment, RULING, SECOND, Spans, TWO_SECONDS, Timeliness, Us, frames, us,
 };
@@ -22,6 +22,7 @@ pub fn check(race: &Evidence, found: &mut Found) {
             Some(removal) => removals::removed_are_told(race, removal, found),
             None => removals::gone_are_removed(race, scenario, seat, found),
         }
+        hangs::check(race, scenario, seat, found);
         races_again(race, scenario, seat, found);
         back_after_transfer(race, scenario, seat, found);
     }

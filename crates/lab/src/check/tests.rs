@@ -1,5 +1,6 @@
 //! Each clause is shown to fail on a spoiled trace, and to pass on what only looks like one.
 
+mod hangs;
 mod known;
 
 use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, PerSeat, Seats, Why};
@@ -41,6 +42,15 @@ fn breaks_only(race: Fixture, promise: Promise) {
 
 fn rejoined() -> Fixture {
     Fixture::new(BACK_IN_TIME, &[(3, 306, Some(930))])
+}
+
+/// As if its processes were real ones.
+fn on_one_host(race: Fixture) -> Fixture {
+    race.edit_all(|entry| {
+        if let Entry::Start { clock } = entry {
+            *clock = Some("host".into());
+        }
+    })
 }
 
 fn lie(name: &str, at_s: f64) -> String {
@@ -324,6 +334,19 @@ fn promise_3_a_power_cut_may_take_all_lines_of_a_real_process() {
     holds(cut(Some("host")).edit_all(settled_input(2, 3, flip)));
     breaks(cut(Some("host")).edit(1, settled_input(100, 3, flip)), "frame 100: differs");
     breaks(cut(None), "seat 3 did not sign");
+}
+
+/// Seat 3's process was launched late. It is readmitted at frame 420, and its trace has no input before 430.
+#[test]
+fn promise_3_a_latecomer_has_no_forerunner_to_have_signed_for_it() {
+    let late = |faults, first| {
+        let mut race = Fixture::new(faults, &[(3, 0, Some(420))]);
+        race.record.traces[seat(3)].retain(|it| it.t >= time(400));
+        on_one_host(race).without(3, |it| matches!(it, Input { frame, .. } if frame.0 < first))
+    };
+    holds(late("", 420));
+    breaks(late("", 430), "frame 420: settled an input that seat 3 did not sign");
+    holds(late("kind='kill', seats=[3], at_s=0.0, for_s=6.6", 430));
 }
 
 /// One that is back at once signs frames that its forerunner has signed too, and those are the ones that count.
@@ -1073,6 +1096,23 @@ fn a_restart_undoes_a_quit_only_if_the_seat_had_not_left() {
     let back = || Fixture::new(faults, &[(3, 306, Some(930))]);
     holds(back());
     breaks(back().insert(3, 306, vec![fixture::end(Left)]), "yet not removed");
+}
+
+/// It quits as frame 2376 is signed, and is heard again before the result.
+#[test]
+fn a_seat_that_is_cut_off_may_quit_once_it_has_crossed_the_line() {
+    let is_flagged = |cut_s: f64, crossed| {
+        let cut = format!("at_s={cut_s:.1}, for_s={:.1}", 39.9 - cut_s);
+        let faults = format!(
+            "kind='cut', direction='out', seats=[3], {cut}\nkind='quit', seats=[3], at_s=39.5"
+        );
+        let mut race = Fixture::new(&faults, &[]);
+        race.crossed = Some(PerSeat::from_fn(|_| Some(Frame(crossed))));
+        race.verdict().to_string().contains("yet not removed")
+    };
+    assert!(!is_flagged(36.0, 2376));
+    assert!(is_flagged(36.0, 2377), "it quit short of the line");
+    assert!(is_flagged(27.0, 2376), "its window was over");
 }
 
 #[test]

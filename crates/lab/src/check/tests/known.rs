@@ -42,3 +42,15 @@ fn traces_alone_show_a_place_that_was_never_won() {
     assert!(is_flagged(20));
     assert!(is_flagged(33), "known issue C1: traces don't say who has crossed the line");
 }
+
+/// A power cut has taken every line of seat 3's first process, and the scenario tells of that kill.
+#[test]
+#[should_panic(expected = "known issue C903")]
+fn a_lost_trace_breaks_no_promise_beside_a_scenario() {
+    let kill = "kind='kill', seats=[3], at_s=20.0, for_s=5.0";
+    let mut race = on_one_host(Fixture::new(kill, &[(3, 1206, Some(1560))]));
+    race.record.traces[seat(3)].retain(|it| it.t >= time(1500));
+    let verdict = race.verdict();
+    assert!(verdict.held(Promise::Inputs), "{verdict}");
+    assert!(verdict.all_held(), "known issue C903: it is taken for a latecomer\n{verdict}");
+}
