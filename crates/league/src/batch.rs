@@ -30,8 +30,15 @@ pub static BACK_ROOM: LazyLock<Runtime> = LazyLock::new(|| {
 
 pub struct Batcher<Q, A>(mpsc::Sender<Asked<Q, A>>);
 
-/// With whether it may be a player's.
-type Asked<Q, A> = ((Q, oneshot::Sender<A>), bool);
+type Asked<Q, A> = ((Q, oneshot::Sender<A>), By);
+
+/// Who waits for an answer.
+#[derive(Clone, Copy, PartialEq)]
+pub enum By {
+    Player,
+    /// A chore, `/health` or nobody. Its failure turns no player away.
+    League,
+}
 
 /// How one kind of request is batched.
 pub struct Lane {
@@ -55,7 +62,7 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
             let mut batch = Vec::new();
             while receiver.recv_many(&mut batch, lane.most).await > 0 {
                 let (began, is_full) = (Instant::now(), batch.len() == lane.most);
-                let has_a_player = batch.iter().any(|it| it.1);
+                let has_a_player = batch.iter().any(|it| it.1 == By::Player);
                 let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).map(|it| it.0).unzip();
                 let answers = metrics.timed(lane.name, work(database.clone(), questions)).await;
                 if answers.is_none() {
@@ -74,22 +81,17 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
 
     /// For work that nobody waits for, and that may be lost.
     pub fn tell(&self, question: Q) {
-        let _backlog_is_full = self.0.try_send(((question, oneshot::channel().0), true));
+        let _backlog_is_full = self.0.try_send(((question, oneshot::channel().0), By::League));
     }
 
     /// After a refusal the work may have been done or not, so it must be safe to ask again.
     pub async fn ask(&self, question: Q) -> Result<A, Refusal> {
-        self.send(question, true).await
+        self.ask_by(By::Player, question).await
     }
 
-    /// For `/health`, whose failure turns no player away.
-    pub async fn try_out(&self, question: Q) -> Result<A, Refusal> {
-        self.send(question, false).await
-    }
-
-    async fn send(&self, question: Q, is_a_players: bool) -> Result<A, Refusal> {
+    pub async fn ask_by(&self, by: By, question: Q) -> Result<A, Refusal> {
         let (asker, answer) = oneshot::channel();
-        self.0.try_send(((question, asker), is_a_players)).or(Err(Refusal::Unavailable))?;
+        self.0.try_send(((question, asker), by)).or(Err(Refusal::Unavailable))?;
         answer.await.or(Err(Refusal::Unavailable))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde_json::Value;
@@ -57,10 +57,11 @@ async fn close_hearings(league: &League) -> Result<()> {
 /// While this copy could not reach the database, it could not say so either, and others went on ending hearings.
 async fn review_hearings(league: &League) -> Result<()> {
     let Some(failed) = league.database.servers.to_review() else { return Ok(()) };
+    let began = Instant::now();
     let outage = uptime::date(failed.start)..uptime::date(failed.end);
     uptime::note_outage(&league.database, outage.end).await?;
     if league.counter.review_hearings(&league.database, outage).await? {
-        league.database.servers.handle_review(failed);
+        league.database.servers.handle_review(failed, began);
     }
     Ok(())
 }

@@ -191,10 +191,10 @@ impl Counter {
         for tried in 0..=TRIES {
             let waits = tried == TRIES;
             let filing = |draft| Filing { race: race.into(), motion: motion.clone(), waits, draft };
-            let mut filed = self.filings.ask(filing(None)).await?;
+            let mut filed = self.filings.ask_by(motion.by(), filing(None)).await?;
             if matches!(filed, Filed::Long) {
                 let (_turn, draft) = self.draft(race, motion.clone()).await?;
-                filed = self.filings.ask(filing(Some(draft.into()))).await?;
+                filed = self.filings.ask_by(motion.by(), filing(Some(draft.into()))).await?;
             }
             match filed {
                 Filed::Done(race) => return Ok(race),
@@ -211,7 +211,8 @@ impl Counter {
         motion: Motion,
     ) -> Result<(OwnedSemaphorePermit, Draft), Refusal> {
         let turn = self.drafter.clone().acquire_owned().await.or(Err(Refusal::Unavailable))?;
-        let case = self.long_races.ask(race.into()).await?.ok_or(Refusal::Unavailable)?;
+        let case = self.long_races.ask_by(motion.by(), race.into()).await?;
+        let case = case.ok_or(Refusal::Unavailable)?;
         let hearing_ms = self.hearing_ms;
         let work = move || (turn, Draft::of(case, &motion, hearing_ms));
         tokio::task::spawn_blocking(work).await.or(Err(Refusal::Unavailable))

@@ -95,7 +95,7 @@ async fn note_after(
     hearing_ms: i64,
 ) -> Result<Uptime> {
     let (Some(opened), now) = (door.open_since(), unix_ms()) else { return Ok(last) };
-    let times = [now, date(opened), database.servers.last_trouble().map_or(0, date)];
+    let times = [now, date(opened), database.servers.last_outage().map_or(0, date)];
     if last.up_at >= now - GAP_MS {
         return write(&mut database.connect().await?, &last, times).await;
     }

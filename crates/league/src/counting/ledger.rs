@@ -21,6 +21,7 @@ use sqlx::AnyConnection;
 use super::book::Book;
 use super::copies;
 use super::verdict::{Gist, blame, cheaters, judge};
+use crate::batch::By;
 use crate::database::{Connection, Database, Transaction, json, list};
 use crate::metrics::Metrics;
 use crate::rating::{Change, Fate, Form, Note, rate};
@@ -55,6 +56,15 @@ pub enum Motion {
     Close(Uptime),
     /// Rates it anew, since an outage has turned out to be in its hearing.
     Review,
+}
+
+impl Motion {
+    pub fn by(&self) -> By {
+        match self {
+            Motion::Take(..) => By::Player,
+            Motion::Close(_) | Motion::Review => By::League,
+        }
+    }
 }
 
 pub enum Filed {

@@ -8,7 +8,7 @@ use skidline_net::fresh_life;
 use skidline_sync::Seats;
 
 use super::Gist;
-use crate::batch::{Batcher, Lane};
+use crate::batch::{Batcher, By, Lane};
 use crate::database::{Database, Servers};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
@@ -33,7 +33,7 @@ impl Probe {
     pub async fn try_a_paper(&self) -> Result<(), Refusal> {
         let (began, passed) = (Instant::now(), *self.passed());
         if passed.filter(|it| it.elapsed() < GOOD_FOR) <= self.servers.last_trouble() {
-            self.tries.try_out(()).await?;
+            self.tries.ask_by(By::League, ()).await?;
             *self.passed() = Some(began);
         }
         Ok(())

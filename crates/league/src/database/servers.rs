@@ -71,12 +71,19 @@ impl Servers {
         seen.refused.clone().filter(|_| seen.reviews > 0)
     }
 
-    pub fn handle_review(&self, failed: Range<Instant>) {
+    /// It counts unless a batch has failed since it `began`, which may have been its own.
+    pub fn handle_review(&self, failed: Range<Instant>, began: Instant) {
         let mut seen = self.lock();
-        seen.reviews -= u32::from(seen.refused == Some(failed));
+        seen.reviews -= u32::from(seen.refused == Some(failed) && seen.failed < Some(began));
     }
 
     /// The last time at which a paper may have been refused or lost.
+    pub fn last_outage(&self) -> Option<Instant> {
+        let seen = self.lock();
+        seen.changed.max(seen.refused.as_ref().map(|it| it.end))
+    }
+
+    /// That, or any later failure.
     pub fn last_trouble(&self) -> Option<Instant> {
         let seen = self.lock();
         seen.changed.max(seen.failed)
@@ -86,3 +93,6 @@ impl Servers {
         self.0.lock().expect("nothing panics while it is held")
     }
 }
+
+#[cfg(test)]
+mod tests;

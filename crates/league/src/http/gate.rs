@@ -16,7 +16,7 @@ use skidline_league_client::{Credentials, unix_ms};
 use skidline_sync::PublicKey;
 
 use super::bodies::{Arriving, SlowLane};
-use crate::batch::{Batcher, Lane};
+use crate::batch::{Batcher, By, Lane};
 use crate::database::{Database, Servers};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
@@ -105,7 +105,7 @@ impl Gate {
     /// Spends a nonce, as every signed request must.
     pub async fn try_a_write(&self) -> Result<(), Refusal> {
         let id = skidline_sync::Bytes::of(&skidline_net::fresh_life().0);
-        self.nonces.try_out(Nonce { time: unix_ms(), id }).await.map(drop)
+        self.nonces.ask_by(By::League, Nonce { time: unix_ms(), id }).await.map(drop)
     }
 
     pub fn forget_the_idle(&self) {

@@ -7,6 +7,7 @@ use skidline_protocol::wire::{Ruling, Tally};
 use skidline_sync::{Frame, Hash, Outcome, Seats, Standings};
 
 use crate::field::*;
+use crate::requests::text;
 
 /// Each seat of `side` says that it hears only that side, and shows this checkpoint.
 async fn report(field: &Field, race: &Race, side: &str, frame: i32, ranking: &str) -> RaceState {
@@ -744,4 +745,29 @@ async fn a_copy_that_failed_only_its_health_check_has_no_race_rated_anew() {
     let later = field.copies[0].now_ms() + 3000;
     field.until_found(&format!("SELECT id FROM league WHERE up_at > {later}")).await;
     assert_eq!(field.count("SELECT id FROM races WHERE lost = 0").await, 1);
+}
+
+/// Each copy tries to end the second hearing, and fails. That is no outage for either race. The first stands for one that another copy ended meanwhile.
+#[tokio::test]
+async fn nor_has_one_that_failed_only_to_end_a_hearing() {
+    let field = Field::open("--seats 4 --hearing 3600").await;
+    let [ended, due] = [field.race().await, field.race().await];
+    for race in [&ended, &due] {
+        report(&field, race, "23", 120, "3210").await;
+    }
+    let set = |race: &Race, what| format!("UPDATE races SET {what} WHERE id = '{}'", race.id());
+    field.sql(&set(&ended, "due = 1")).await;
+    field.until_rated(&ended).await;
+    field.sql(&set(&ended, "due = 9e15, lost = 0")).await;
+    field.sql("ALTER TABLE papers RENAME TO gone").await;
+    field.sql(&set(&due, "due = 1")).await;
+    let failure = r#"league_database_failures_total{work="filings"}"#;
+    for url in &field.urls {
+        until(failure, async || text(url, "/metrics").await.contains(failure)).await;
+    }
+    field.sql("ALTER TABLE gone RENAME TO papers").await;
+    field.until_rated(&due).await;
+    let later = field.copies[0].now_ms() + 3000;
+    field.until_found(&format!("SELECT id FROM league WHERE up_at > {later}")).await;
+    assert_eq!(field.count("SELECT id FROM races WHERE lost = 0").await, 2);
 }

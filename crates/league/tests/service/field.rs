@@ -114,15 +114,8 @@ impl Field {
         self.copies[0].get(&format!("/v1/races/{}", race.id())).await.unwrap()
     }
 
-    /// The limit only turns a hang into a failure.
     pub async fn until_rated(&self, race: &Race) {
-        for _ in 0..1200 {
-            if self.page(race).await.state == RaceState::Abandoned {
-                return;
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        panic!("it is never rated");
+        until("its rating", async || self.page(race).await.state == RaceState::Abandoned).await;
     }
 
     pub async fn result(&self, race: &Race, result: &RaceResult) -> Result<Receipt, Error> {
@@ -165,15 +158,9 @@ impl Field {
         self.count(sql).await;
     }
 
-    /// Waits until `sql` gives a row. The limit only turns a hang into a failure.
+    /// Waits until `sql` gives a row.
     pub async fn until_found(&self, sql: &str) {
-        for _ in 0..1200 {
-            if self.count(sql).await > 0 {
-                return;
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        panic!("there is never a row of {sql}");
+        until(sql, async || self.count(sql).await > 0).await;
     }
 
     pub async fn pool(&self) -> sqlx::AnyPool {
@@ -218,6 +205,17 @@ impl Race {
     pub fn start(&self) -> Notary {
         Notary::start(&self.roster, self.keys.clone(), self.roster.seats())
     }
+}
+
+/// The limit only turns a hang into a failure.
+pub async fn until(what: &str, has_come: impl AsyncFn() -> bool) {
+    for _ in 0..1200 {
+        if has_come().await {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("this never comes: {what}");
 }
 
 pub async fn serve(settings: &Settings) -> (String, Client) {

@@ -17,7 +17,7 @@ pub async fn send(url: &str, target: &str, header: (&str, &str), body: &[u8]) ->
     (status, problem["error"].as_str().unwrap_or("").into())
 }
 
-async fn text(url: &str, path: &str) -> String {
+pub async fn text(url: &str, path: &str) -> String {
     http_client(None)
         .unwrap()
         .get(format!("{url}{path}"))
