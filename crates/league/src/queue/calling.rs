@@ -33,7 +33,7 @@ pub async fn make_races(league: &League) -> Result<()> {
         ORDER BY random() LIMIT 10000";
     // It is read with no lock, or a copy that is paused amid so long an answer would hold up the others.
     let mut waiting: Vec<Ticket> =
-        league.database.connect().await?.select(sql, [now.into()]).await?;
+        league.database.connect_for_scan().await?.select(sql, [now.into()]).await?;
     // In an upgrade, a copy of another version may have taken a ticket.
     waiting.retain(|it| it.build.1 == PROTOCOL_VERSION);
     let sizes = Sizes {

@@ -1,13 +1,7 @@
 use serde_json::Value;
-use tempfile::TempDir;
 
 use super::*;
-
-async fn database() -> (Database, TempDir) {
-    let folder = tempfile::tempdir().unwrap();
-    let url = format!("sqlite://{}?mode=rwc", folder.path().join("league.sqlite").display());
-    (Database::open(&url, skidline_net::fresh_key().public(), true).await.unwrap(), folder)
-}
+use crate::database::tests::database;
 
 /// One copy is cut off with a note on its way, while another goes on.
 #[tokio::test]
