@@ -78,7 +78,7 @@ impl League {
             counter: Arc::new(Counter::new(&settings, &database, &metrics)),
             settings,
             key,
-            door: uptime::Door::new(),
+            door: uptime::Door::default(),
             database,
             metrics,
         })

@@ -28,40 +28,36 @@ pub struct Uptime {
     pub up_at: i64,
     /// The end of the last gap for which no hearing was given its time back: an older copy ended it, or a clock was set back.
     pub up_since: i64,
-    /// The end of the last outage: a gap that was long, or that a copy's start or first request has ended, or a change or failure of the
+    /// The end of the last outage: a gap that was long, or that a copy's first request has ended, or a change or failure of the
     /// database's server. Players may have given up on handing in meanwhile, or what they handed in may have been lost.
     pub down_until: i64,
 }
 
-/// From this copy's start, or its first request after a quiet time, to its last request.
-pub struct Door {
-    open: Mutex<Range<Instant>>,
-    started: Instant,
-}
+/// From this copy's first request since its start or a quiet time, to its last. A start proves nothing of the way here.
+#[derive(Default)]
+pub struct Door(Mutex<Option<Range<Instant>>>);
 
 impl Door {
-    pub fn new() -> Door {
-        let started = Instant::now();
-        Door { open: Mutex::new(started..started), started }
-    }
-
     /// A request has come the way that players' do.
     pub fn knock(&self) {
         let (mut open, now) = (self.lock(), Instant::now());
-        *open = if now - open.end > QUIET { now } else { open.start }..now;
+        let since = open.take().filter(|it| now - it.end <= QUIET).map_or(now, |it| it.start);
+        *open = Some(since..now);
     }
 
-    /// Until when requests are known to have got through. A start proves nothing of the way here.
+    /// Until when requests are known to have got through.
     pub fn last_knock(&self) -> i64 {
-        Some(self.lock().end).filter(|&it| it > self.started).map_or(0, date)
+        self.lock().as_ref().map_or(0, |it| date(it.end))
     }
 
+    /// It shuts early by the shortest gap, so that every quiet time leaves one.
     fn open_since(&self) -> Option<Instant> {
-        Some(self.lock()).filter(|it| it.end.elapsed() <= QUIET).map(|it| it.start)
+        let lately = QUIET - Duration::from_millis(GAP_MS as u64);
+        self.lock().as_ref().filter(|it| it.end.elapsed() <= lately).map(|it| it.start)
     }
 
-    fn lock(&self) -> MutexGuard<'_, Range<Instant>> {
-        self.open.lock().expect("nothing panics while it is held")
+    fn lock(&self) -> MutexGuard<'_, Option<Range<Instant>>> {
+        self.0.lock().expect("nothing panics while it is held")
     }
 }
 

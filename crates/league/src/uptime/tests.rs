@@ -3,6 +3,12 @@ use serde_json::Value;
 use super::*;
 use crate::database::tests::database;
 
+fn knocked() -> Door {
+    let door = Door::default();
+    door.knock();
+    door
+}
+
 /// One copy is cut off with a note on its way, while another goes on.
 #[tokio::test]
 async fn a_note_that_comes_a_minute_late_makes_no_outage() {
@@ -39,14 +45,14 @@ async fn a_hearing_whose_end_passes_in_a_gap_keeps_the_time_that_it_had_left() {
         "INSERT INTO races VALUES ('0', '', '[]', 'reported', NULL, 0, {now} - 600000, 0, 'null')"
     ))
     .await;
-    let back_at = note(&database, &Door::new(), 3_600_000).await.unwrap().up_at;
+    let back_at = note(&database, &knocked(), 3_600_000).await.unwrap().up_at;
     assert!(back_at >= now);
     assert_eq!(run("SELECT due FROM races".into()).await[0]["due"], back_at + 600_000);
 }
 
 #[tokio::test]
 async fn a_note_from_the_future_that_another_copy_mends_is_no_rewind() {
-    let ((database, _folder), door) = (database().await, Door::new());
+    let ((database, _folder), door) = (database().await, knocked());
     let set = async |up_at: i64| {
         let sql = format!("UPDATE league SET up_at = {up_at}");
         database.connect().await.unwrap().run(&sql, []).await.unwrap();
@@ -62,9 +68,27 @@ async fn a_note_from_the_future_that_another_copy_mends_is_no_rewind() {
 
 #[test]
 fn a_copys_start_is_no_request() {
-    let (began, door) = (unix_ms(), Door::new());
+    let (began, door) = (unix_ms(), Door::default());
     assert_eq!(door.last_knock(), 0);
     std::thread::sleep(Duration::from_millis(2));
     door.knock();
     assert!(door.last_knock() >= began);
+}
+
+/// The last copy noted that it was up until it was killed, though the proxy was dead by then.
+#[tokio::test]
+async fn a_start_amid_a_cut_hides_no_outage() {
+    let ((database, _folder), door) = (database().await, Door::default());
+    let killed_at = unix_ms() - 10_000;
+    let sql = format!("UPDATE league SET up_at = {killed_at}");
+    database.connect().await.unwrap().run(&sql, []).await.unwrap();
+    assert_eq!(note(&database, &door, 0).await.unwrap().up_at, killed_at);
+    door.knock();
+    assert!(note(&database, &door, 0).await.unwrap().down_until > killed_at + GAP_MS);
+}
+
+#[test]
+fn the_shortest_quiet_time_leaves_a_gap() {
+    let last = Instant::now() - (QUIET - Duration::from_millis(GAP_MS as u64 - 1));
+    assert_eq!(Door(Some(last..last).into()).open_since(), None);
 }

@@ -569,6 +569,7 @@ async fn a_result_that_the_database_refused_leaves_the_race_to_no_quitters_recor
 #[tokio::test]
 async fn a_clock_that_was_ahead_holds_up_no_hearing_and_is_no_lasting_outage() {
     let field = Field::open("--seats 2 --hearing 1 --seconds 1").await;
+    field.until_up().await;
     let ahead = field.copies[0].now_ms() + 7_200_000;
     let sql =
         format!("UPDATE league SET up_at = {ahead}, up_since = {ahead}, down_until = {ahead}");

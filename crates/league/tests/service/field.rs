@@ -51,6 +51,14 @@ impl Field {
         Field { copies: [one, other], urls: [a, b], settings, _folder: folder }
     }
 
+    /// Waits for the first note of uptime, which takes a request.
+    pub async fn until_up(&self) {
+        for copy in &self.copies {
+            copy.greet().await.unwrap();
+        }
+        self.until_found("SELECT id FROM league WHERE up_at > 0").await;
+    }
+
     /// Queues each of `keys`, at one copy or the other, until it is called.
     pub async fn call(&self, keys: &[SecretKey]) -> Vec<Roster> {
         self.signed_calls(keys).await.into_iter().map(|it| it.0).collect()

@@ -83,6 +83,7 @@ async fn a_copy_that_sees_its_database_go_back_takes_no_request_from_before() {
     let (field, leave) = (Field::open("").await, "DELETE /v1/queue");
     // However slow this machine is, the request is sent while it is fresh.
     loop {
+        field.until_up().await;
         let began = unix_ms();
         let old = Credentials::sign(&fresh_key(), &field.copies[0].league(), began, leave, b"");
         field.until_found(&format!("SELECT id FROM league WHERE up_at > {began}")).await;
