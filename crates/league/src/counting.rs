@@ -91,7 +91,7 @@ impl Counter {
         result: RaceResult,
     ) -> Result<Receipt, Refusal> {
         let (desk, identity) = (self.desk(id), result.id());
-        let (race, _) = self.seat_in(id, by).await?;
+        let (race, by) = self.seat_in(id, by).await?;
         let (signers, votes) = (copies::signers(&result), copies::votes(&result));
         let has_it_all = |race: &Race| {
             let kept = race.folio.iter().flat_map(|it| &it.signers).chain(repeat(&Seats::NONE));
@@ -108,7 +108,7 @@ impl Counter {
             return Ok(receipt(race, identity));
         }
         let paper = self.verify(&race, move |roster| verdict::of_result(&result, roster)).await?;
-        Ok(receipt(filed.insert(self.file(id, Motion::Take(paper.into())).await?), identity))
+        Ok(receipt(filed.insert(self.file(id, Motion::Take(paper.into(), by)).await?), identity))
     }
 
     pub async fn take_record(
@@ -121,7 +121,7 @@ impl Counter {
         let paper =
             self.verify(&race, move |roster| verdict::of_record(&record, by, roster)).await?;
         let identity = paper.gist.record().and_then(|it| it.id).ok_or(Refusal::Unavailable)?;
-        Ok(Receipt { is_for_a_record: true, ..self.take(paper, identity).await? })
+        Ok(Receipt { is_for_a_record: true, ..self.take(paper, by, identity).await? })
     }
 
     /// `identity` is that of the file as it came.
@@ -131,14 +131,14 @@ impl Counter {
         by: &PublicKey,
         (proof, identity): (LateProof, Bytes<32>),
     ) -> Result<Receipt, Refusal> {
-        let (race, _) = self.seat_in(id, by).await?;
+        let (race, by) = self.seat_in(id, by).await?;
         let paper = self.verify(&race, move |roster| verdict::of_proof(&proof, roster)).await?;
-        self.take(paper, identity).await
+        self.take(paper, by, identity).await
     }
 
-    async fn take(&self, paper: Paper, identity: Bytes<32>) -> Result<Receipt, Refusal> {
+    async fn take(&self, paper: Paper, by: usize, identity: Bytes<32>) -> Result<Receipt, Refusal> {
         let (id, cheaters) = (paper.race.clone(), paper.gist.cheaters());
-        let race = self.file(&id, Motion::Take(paper.into())).await?;
+        let race = self.file(&id, Motion::Take(paper.into(), by)).await?;
         Ok(Receipt {
             cheaters: cheaters.iter().map(|it| it.index()).collect(),
             ..receipt(&race, identity)

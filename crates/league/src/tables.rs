@@ -182,7 +182,8 @@ impl Race {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Paper {
     pub race: String,
-    /// A result's identity, or the seat that signed a record: `3` for its first, and then `3.1`. A result with other votes is numbered so too.
+    /// A result's identity, or the seat that signed a record: `3` for its first, and then `3.1`. A result with other votes is numbered so too,
+    /// and then has the seat that brought it: `ID.1.3`.
     /// Or `proof.3` for one that seat 3 cheated.
     pub slot: String,
     pub file: String,
@@ -195,6 +196,11 @@ impl Paper {
     /// Its identity, if it is a result.
     pub fn result(&self) -> Option<Bytes<32>> {
         self.slot.split('.').next()?.parse().ok()
+    }
+
+    /// The seat that handed it in, if it is a further copy of a result.
+    pub fn brought_by(&self) -> Option<usize> {
+        self.slot.split('.').nth(2)?.parse().ok()
     }
 }
 

@@ -29,7 +29,7 @@ use crate::refusal::Refusal;
 use crate::tables::{Handout, Name, Paper, Placing, Player, Race, Stamp, face};
 use crate::uptime::Uptime;
 
-/// Liars who hold a quorum could sign any number. Beyond these, one is kept only if it has news.
+/// Liars who hold a quorum could sign any number. Beyond these, one is kept only if it has news, or is the first further copy that its seat brings.
 const MOST_RESULTS: usize = 3;
 /// Of one seat, which can sign any number. An honest one writes another only if the race went further.
 const MOST_RECORDS: usize = 4;
@@ -51,7 +51,8 @@ pub struct Filing {
 
 #[derive(Clone)]
 pub enum Motion {
-    Take(Arc<Paper>),
+    /// With the seat that hands it in.
+    Take(Arc<Paper>, usize),
     /// Rates the race, if its hearing is over.
     Close(Uptime),
     /// Rates it anew, since an outage has turned out to be in its hearing.
@@ -337,9 +338,9 @@ impl Case {
     fn hear(&mut self, motion: &Motion, now: i64, hearing_ms: i64) -> Result<(), Refusal> {
         match motion {
             _ if self.fault.is_some() => {}
-            Motion::Take(paper) => {
+            &Motion::Take(ref paper, by) => {
                 let was_counted = self.is_counted(paper);
-                self.take(paper, now, hearing_ms)?;
+                self.take(paper, by, now, hearing_ms)?;
                 self.is_to_stamp |= !was_counted;
             }
             &Motion::Close(uptime) => self.close(uptime, now),
@@ -394,8 +395,8 @@ impl Case {
     }
 
     /// Every paper that gets a receipt is kept, but for a proof, or a record of a race that has a result, that names no new cheater.
-    /// Or for a further copy of a kept result that has no news.
-    fn take(&mut self, paper: &Paper, now: i64, hearing_ms: i64) -> Result<(), Refusal> {
+    /// Or for a further copy of a kept result that has no news, from a seat that has brought one before.
+    fn take(&mut self, paper: &Paper, by: usize, now: i64, hearing_ms: i64) -> Result<(), Refusal> {
         let mut paper = paper.clone();
         match &paper.gist {
             Gist::Result(..) => {
@@ -404,9 +405,13 @@ impl Case {
                     if self.merge(&paper).or(Err(Refusal::Unavailable))? {
                         return Ok(());
                     }
-                    paper.slot = format!("{}.{copies}", paper.slot);
+                    paper.slot = format!("{}.{copies}.{by}", paper.slot);
                 }
+                // Which copy convicts whom may show only with a later result, and liars can fill the other places first.
+                let has_a_place =
+                    copies > 0 && self.results().all(|it| it.brought_by() != Some(by));
                 if self.results().count() >= MOST_RESULTS
+                    && !has_a_place
                     && !self.has_news(&paper).or(Err(Refusal::Unavailable))?
                 {
                     return (copies > 0)

@@ -207,23 +207,3 @@ async fn the_last_seats_second_result_moves_no_photo_finish_of_two_others() {
     let places = crate::verdicts::places_after_a_photo_finish(&["012", "102"]).await;
     assert_eq!(places, "123", "known issue L218: their pair is no longer rated");
 }
-
-/// Seats 0 to 4 vote for two ends in round 1, but the copies of three other rounds come first.
-#[tokio::test]
-#[should_panic(expected = "known issue L226")]
-async fn a_fourth_copy_of_a_result_is_evidence_too() {
-    let field = Field::open("").await;
-    let race = field.race().await;
-    let by = |signers, round, ranking| {
-        let mut notary = race.start();
-        (notary.signers, notary.round) = (seats(signers), round);
-        notary.finish(order(ranking))
-    };
-    let idle = [2, 3, 4].map(|round| by("34567", round, "76543210"));
-    let mut telling = by("01234", 1, "76543210");
-    telling.signatures.clone_from(&idle[0].signatures);
-    for result in idle.into_iter().chain([telling, by("01234", 1, "01234567")]) {
-        field.result(&race, &result).await.unwrap();
-    }
-    assert_eq!(field.moves(&race).await, "-----===", "known issue L226: three are not fined");
-}

@@ -2,10 +2,10 @@
 
 use fastrand::Rng;
 use skidline_league::trials::Notary;
-use skidline_league_client::{PaperKind, RaceState};
+use skidline_league_client::{KeptPaper, PaperKind, RaceState};
 use skidline_net::fresh_life;
 use skidline_protocol::wire::{Decision, JoinRequest, Ruling, Tally};
-use skidline_sync::{Change, Frame, Hash, Outcome, Seat, Seats, Why};
+use skidline_sync::{Change, Frame, Hash, Outcome, RaceResult, Seat, Seats, Why};
 
 use crate::counting::all_leave_but;
 use crate::field::*;
@@ -449,4 +449,32 @@ async fn a_result_that_was_decided_in_many_rounds_counts_once() {
     }
     assert!(field.standings(&race).await.iter().all(|it| it.races == 1 && it.fine == 0.0));
     assert_eq!(field.count("SELECT slot FROM papers").await, 3);
+}
+
+/// Seats 0 to 4 vote for two ends in round 1, but first each hands in copies of other rounds. Seat 5 holds the one that tells.
+#[tokio::test]
+async fn a_copy_is_evidence_however_many_liars_have_handed_in_before() {
+    let field = Field::open("").await;
+    let race = field.race().await;
+    let by = |signers, round, ranking| {
+        let mut notary = race.start();
+        (notary.signers, notary.round) = (seats(signers), round);
+        notary.finish(order(ranking))
+    };
+    let idle = Vec::from_iter((2..14).map(|round| by("34567", round, "76543210")));
+    let mut telling = by("01234", 1, "76543210");
+    telling.signatures.clone_from(&idle[0].signatures);
+    for (result, seat) in idle.iter().zip((0..5).cycle()).chain([(&telling, 5), (&telling, 6)]) {
+        field.copies[seat % 2].hand_in_result(&race.keys[seat], race.id(), result).await.unwrap();
+    }
+    // The first, one for each liar, and that one.
+    assert_eq!(field.count("SELECT slot FROM papers").await, 7);
+    field.result(&race, &by("01234", 1, "01234567")).await.unwrap();
+    assert_eq!(field.moves(&race).await, "-----===");
+    let path = format!("/v1/races/{}/papers", race.id());
+    for paper in field.copies[0].get::<Vec<KeptPaper>>(&path).await.unwrap() {
+        let kept: RaceResult =
+            field.copies[0].get(&format!("{path}/{}", paper.name)).await.unwrap();
+        assert!(kept.verify(&race.roster).is_ok());
+    }
 }

@@ -54,7 +54,7 @@ pub(super) fn admit(
         let kept = cases.get(&filing.race).filter(|_| filing.draft.is_none());
         kept.map_or(0, |it| it.kept_bytes)
             + match &filing.motion {
-                Motion::Take(paper) => paper.file.len(),
+                Motion::Take(paper, _) => paper.file.len(),
                 Motion::Close(_) | Motion::Review => 0,
             }
     };
