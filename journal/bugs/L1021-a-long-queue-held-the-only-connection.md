@@ -3,7 +3,7 @@
 **State:** fixed. **Found by:** a review, which ran the service's tests many times on a busy machine.
 
 ## How it showed
-`old_tickets_that_match_nobody_do_not_keep_the_rest_from_racing` got 503 in 5 runs of 8 on SQLite, and never on PostgreSQL. The log said that nonces, looks and notes of uptime had timed out waiting for a connection.
+`old_tickets_that_match_nobody_do_not_keep_the_rest_from_racing` got 503 in 5 runs of 10 on SQLite, and never on PostgreSQL. The log said that nonces, looks and notes of uptime had timed out waiting for a connection.
 
 ## Cause
 The league was wrong. Ten times a second the matcher reads up to 10,000 tickets, and did so through the one connection that a copy on SQLite has for its batches.

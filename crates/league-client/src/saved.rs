@@ -2,7 +2,9 @@
 //!
 //! A paper is handed in as the bytes that are on the disk, so it makes no difference which version wrote it.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -141,8 +143,10 @@ pub(crate) fn papers_of_race(data: &DataFolder, race: &str) -> Vec<Result<Paper,
 }
 
 /// Keeps the league's call to a race in that race's folder. With it, a league that has lost the race takes it back.
+///
+/// If the disk refuses it, this process keeps it, and tries again whenever it hands in a paper of that race.
 pub fn save_call(data: &DataFolder, call: &Signed) -> Result<(), Error> {
-    write_json(call_path(data), call)
+    write_call(call_path(data), call)
 }
 
 /// The same for a folder that may be used for other races too.
@@ -151,10 +155,33 @@ pub(crate) fn save_call_among_others(
     race: &str,
     call: &Signed,
 ) -> Result<(), Error> {
-    write_json(named_call_path(data, race), call)
+    write_call(named_call_path(data, race), call)
+}
+
+/// By where each should be.
+fn unsaved_calls() -> MutexGuard<'static, BTreeMap<PathBuf, Signed>> {
+    static CALLS: Mutex<BTreeMap<PathBuf, Signed>> = Mutex::new(BTreeMap::new());
+    CALLS.lock().expect("nothing panics while it is held")
+}
+
+fn write_call(path: PathBuf, call: &Signed) -> Result<(), Error> {
+    unsaved_calls().insert(path.clone(), call.clone());
+    write_json(path.clone(), call).inspect(|()| drop(unsaved_calls().remove(&path)))
+}
+
+fn unsaved_call(data: &DataFolder, race: &str) -> Option<(PathBuf, Signed)> {
+    let paths = [named_call_path(data, race), call_path(data)];
+    paths.into_iter().find_map(|path| unsaved_calls().get(&path).cloned().map(|it| (path, it)))
+}
+
+pub(crate) fn save_call_again(data: &DataFolder, race: &str) -> Result<(), Error> {
+    unsaved_call(data, race).map_or(Ok(()), |(path, call)| write_call(path, &call))
 }
 
 pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Result<Option<Signed>, Error> {
+    if let Some((_, call)) = unsaved_call(data, race) {
+        return Ok(Some(call));
+    }
     read_json(&named_call_path(data, race))?
         .map_or_else(|| read_json(&call_path(data)), |it| Ok(Some(it)))
 }

@@ -164,3 +164,19 @@ async fn a_link_comes_back_with_a_player_who_has_no_paper() {
     copy.hand_in_saved(&race.keys[0], race.id(), &data).await.unwrap();
     assert_eq!(field.page(&race).await.links, [(0, link)]);
 }
+
+/// A file in the folder's place stands for a full disk.
+#[tokio::test]
+async fn a_call_that_the_disk_refused_gives_the_league_its_race_back_and_is_saved_later() {
+    let (field, folder) = (Field::open("--seats 2").await, tempfile::tempdir().unwrap());
+    let (race, path) = (field.race().await, folder.path().join("race"));
+    let data = DataFolder::new(&path);
+    fs::write(&path, "").unwrap();
+    save_call(&data, &race.call).unwrap_err();
+    fs::remove_file(&path).unwrap();
+    put(&path, "result.json", &race.start().finish(order("01")).to_json());
+    field.sql("DELETE FROM races").await;
+    field.copies[0].hand_in_saved(&race.keys[0], race.id(), &data).await.unwrap().unwrap();
+    let saved: Signed = serde_json::from_slice(&fs::read(path.join("call.json")).unwrap()).unwrap();
+    assert_eq!(saved.text, race.call.text);
+}

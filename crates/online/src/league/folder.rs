@@ -133,9 +133,13 @@ impl Folder {
         let (folder, call) = (self.of(roster.race())?, call.clone());
         let roster = RosterFile { roster: roster.clone(), addresses: Vec::new() };
         let write = move || {
-            fs::create_dir_all(&folder)?;
-            roster.write(&folder.join("roster.json"))?;
-            anyhow::Ok(save_call(&DataFolder::new(folder), &call)?)
+            let made = fs::create_dir_all(&folder);
+            let written = roster.write(&folder.join("roster.json"));
+            // Whatever became of that, since it is then kept even if the disk refuses it.
+            let saved = save_call(&DataFolder::new(folder), &call);
+            made?;
+            written?;
+            anyhow::Ok(saved?)
         };
         let write = || write().map_err(|error| std::io::Error::other(format!("{error:#}")));
         if let Err(error) = unless_stuck(BEFORE_THE_START, write) {
