@@ -439,3 +439,18 @@ async fn a_ticket_lapses_if_its_player_hangs_up_while_it_is_being_saved() {
     }
     panic!("it may be called until its time is up");
 }
+
+/// One has raced, and one has left the queue, while the league's clock was an hour ahead.
+#[tokio::test]
+async fn a_clock_that_is_set_back_keeps_nobody_out_of_the_queue() {
+    let (field, leaver) = (Field::open("--seats 2").await, fresh_key());
+    let race = field.race().await;
+    field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+    field.copies[0].leave(&leaver).await.unwrap();
+    let ahead = ["since", "held_until", "expires"].map(|it| format!("{it} = {it} + 3600000"));
+    field.sql(&format!("UPDATE tickets SET {}", ahead.join(", "))).await;
+    let keys = [race.keys[0].clone(), leaver];
+    // The limit only turns a hang into a failure.
+    let next = tokio::time::timeout(Duration::from_secs(60), field.race_of(&keys)).await;
+    assert!(next.is_ok(), "they are shut out for an hour");
+}
