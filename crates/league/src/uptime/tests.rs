@@ -92,3 +92,33 @@ fn the_shortest_quiet_time_leaves_a_gap() {
     let last = Instant::now() - (QUIET - Duration::from_millis(GAP_MS as u64 - 1));
     assert_eq!(Door(Some(last..last).into()).open_since(), None);
 }
+
+/// The league is down for 40 s, and comes back with its clock set back by 60.
+#[tokio::test]
+#[should_panic(expected = "known issue L1024")]
+async fn a_clock_that_is_set_back_hides_no_outage() {
+    let (database, _folder) = database().await;
+    let (connection, new) =
+        (&mut database.connect().await.unwrap(), Uptime { up_at: 0, up_since: 0, down_until: 0 });
+    let last = write(connection, &new, [1_060_000, 900_000, 0]).await.unwrap();
+    let back = write(connection, &last, [1_040_000, 1_040_000, 0]).await.unwrap();
+    assert!(back.down_until > last.down_until, "known issue L1024: it goes by a quitter's record");
+}
+
+/// The day's gap has given a hearing its minute back, and the clock is then set right.
+#[tokio::test]
+#[should_panic(expected = "known issue L1024")]
+async fn a_clock_that_was_a_day_ahead_for_a_moment_makes_no_hearing_last_a_day() {
+    let ((database, _folder), tomorrow) = (database().await, unix_ms() + 86_400_000);
+    let run = async |sql: String| {
+        database.connect().await.unwrap().select::<Value>(&sql, []).await.unwrap()
+    };
+    run(format!("UPDATE league SET up_at = {tomorrow}")).await;
+    run(format!(
+        "INSERT INTO races VALUES ('0', '', '[]', 'reported', NULL, 0, {tomorrow} + 60000, 0, 'null')"
+    ))
+    .await;
+    note(&database, &knocked(), 60_000).await.unwrap();
+    let late = run(format!("SELECT id FROM races WHERE due > {tomorrow}")).await;
+    assert!(late.is_empty(), "known issue L1024: it ends tomorrow");
+}

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use skidline_league::League;
 use skidline_league::trials::Notary;
-use skidline_league_client::{Credentials, RaceState, unix_ms};
+use skidline_league_client::{Client, Credentials, RaceState, http_client, unix_ms};
 use skidline_net::fresh_key;
 use skidline_protocol::wire::Ruling;
 use skidline_sync::{Frame, Outcome, Seats};
+use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use crate::field::*;
@@ -122,23 +124,28 @@ async fn an_old_database_calls_no_life_that_has_been_called_before() {
     assert!(call().await.is_none_or(|it| it == first), "known issue L28: a life is in two rosters");
 }
 
+/// The status that a request gets from the second copy, once the first has carried it out and `sql` has run.
+async fn sent_again_after(sql: &str) -> u16 {
+    let (field, leave) = (Field::open("").await, "DELETE /v1/queue");
+    // However slow this machine is, one request is sent twice while it is fresh.
+    loop {
+        let league = field.copies[0].league();
+        let signed = Credentials::sign(&fresh_key(), &league, unix_ms(), leave, b"").to_string();
+        let first = send(&field.urls[0], leave, ("authorization", &signed), b"").await;
+        field.sql(sql).await;
+        let again = send(&field.urls[1], leave, ("authorization", &signed), b"").await;
+        if [&first, &again].iter().all(|it| it.1 != "stale" && it.0 != 503) {
+            assert_eq!(first.0, 204);
+            return again.0;
+        }
+    }
+}
+
 /// As when its machine goes back to a snapshot, with its memory. The second copy has never seen the request.
 #[tokio::test]
 #[should_panic(expected = "known issue L28")]
 async fn a_request_is_good_once_though_the_database_goes_back_under_running_copies() {
-    let (field, leave) = (Field::open("").await, "DELETE /v1/queue");
-    // However slow this machine is, one request is sent twice while it is fresh.
-    let again = loop {
-        let league = field.copies[0].league();
-        let signed = Credentials::sign(&fresh_key(), &league, unix_ms(), leave, b"").to_string();
-        let first = send(&field.urls[0], leave, ("authorization", &signed), b"").await;
-        field.sql("DELETE FROM nonces").await;
-        let again = send(&field.urls[1], leave, ("authorization", &signed), b"").await;
-        if [&first, &again].iter().all(|it| it.1 != "stale" && it.0 != 503) {
-            assert_eq!(first.0, 204);
-            break again.0;
-        }
-    };
+    let again = sent_again_after("DELETE FROM nonces").await;
     assert_ne!(again, 204, "known issue L28: it is carried out twice");
 }
 
@@ -206,4 +213,41 @@ async fn a_database_may_be_named_by_two_hosts() {
 async fn the_last_seats_second_result_moves_no_photo_finish_of_two_others() {
     let places = crate::verdicts::places_after_a_photo_finish(&["012", "102"]).await;
     assert_eq!(places, "123", "known issue L218: their pair is no longer rated");
+}
+
+/// The third copy turns a result away while it can write nothing, and is stopped. The hearing stands for one that another ended meanwhile.
+#[tokio::test]
+#[should_panic(expected = "known issue L882")]
+async fn a_hearing_is_rated_anew_though_the_copy_that_turned_players_away_dies() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let record = race.start().abandon(seat(3), Seats::NONE, Frame(120), &order("3210"));
+    field.record(&race, &record).await.unwrap();
+    field.until_rated(&race).await;
+    field.sql("UPDATE races SET due = due + 3600000").await;
+    let third = League::open(field.settings.clone()).await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let client = Client::new(http_client(None).unwrap(), &url, third.public_key());
+    field.sql("ALTER TABLE league RENAME TO away").await;
+    field.sql("ALTER TABLE papers RENAME TO gone").await;
+    let result = race.start().finish(order("0123"));
+    let refuse = async {
+        assert_eq!(refusal(client.hand_in_result(&race.keys[0], race.id(), &result).await).0, 503);
+    };
+    let _cut_off = third.serve_until(listener, refuse).await;
+    field.sql("ALTER TABLE gone RENAME TO papers").await;
+    field.sql("ALTER TABLE away RENAME TO league").await;
+    let later = unix_ms() + 3000;
+    field.until_found(&format!("SELECT id FROM league WHERE up_at > {later}")).await;
+    let placed = field.count("SELECT key FROM placings WHERE place IS NOT NULL").await;
+    assert_eq!(placed, 0, "known issue L882: the quitter keeps its win");
+}
+
+/// The request's nonce has been swept, as it is after a minute. The clock is then set back by that minute.
+#[tokio::test]
+#[should_panic(expected = "known issue L1024")]
+async fn a_request_is_good_once_though_the_clock_is_set_back() {
+    let status = sent_again_after("DELETE FROM nonces; UPDATE league SET up_at = up_at + 60000");
+    assert_ne!(status.await, 204, "known issue L1024: it is carried out twice");
 }

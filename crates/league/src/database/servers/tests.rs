@@ -19,3 +19,16 @@ fn a_review_whose_own_batch_fails_is_made_again() {
     }
     assert_eq!(servers.to_review(), None);
 }
+
+#[test]
+#[should_panic(expected = "known issue L882")]
+fn the_time_between_two_players_who_are_turned_away_is_no_outage() {
+    let (servers, first) = (Servers::default(), Instant::now());
+    servers.handle_failure(Some(first));
+    std::thread::sleep(Duration::from_millis(1));
+    let between = Instant::now();
+    std::thread::sleep(Duration::from_millis(1));
+    servers.handle_failure(Some(Instant::now()));
+    let is_in_it = servers.to_review().unwrap().contains(&between);
+    assert!(!is_in_it, "known issue L882: a hearing that ended then is rated anew");
+}
