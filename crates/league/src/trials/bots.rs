@@ -4,7 +4,6 @@ mod earlier;
 
 use std::env::consts::EXE_SUFFIX;
 use std::fs::{self, File};
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -17,6 +16,7 @@ use skidline_league_client::{
 use skidline_net::{fresh_key, fresh_life};
 use skidline_sync::{PROTOCOL_VERSION, PublicKey};
 use skidline_terminal::say;
+use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
@@ -67,7 +67,12 @@ pub async fn run(mut arguments: Arguments) -> Result<bool> {
     let limit = Duration::from_secs(
         90 + u64::from(arguments.races) * (30 + 2 * u64::from(arguments.seconds)),
     );
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+    let claim = TcpSocket::new_v4()?;
+    claim.set_reuseaddr(true)?;
+    claim.bind(([127, 0, 0, 1], 0).into())?;
+    let address = claim.local_addr()?.to_string();
+    // Linux lets the service listen beside it, and gives its port to nobody else while the service is down.
+    let _claim = Some(claim).filter(|_| cfg!(target_os = "linux"));
     let trial = Trial { arguments, folder, address };
     let done = timeout(limit, trial.run()).await.context("it took too long").flatten();
     if let Err(error) = &done {

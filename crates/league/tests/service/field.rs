@@ -7,8 +7,8 @@ use clap::Parser;
 use skidline_league::trials::Notary;
 use skidline_league::{League, Settings};
 use skidline_league_client::{
-    Client, Entry, Error, PaperKind, Placing, PlayerPage, RacePage, RaceState, Receipt, Signed,
-    Standing, http_client,
+    Client, Credentials, Entry, Error, PaperKind, Placing, PlayerPage, RacePage, RaceState,
+    Receipt, Signed, Standing, http_client,
 };
 use skidline_net::{fresh_key, fresh_life};
 use skidline_protocol::wire::{Decision, Finisher, Ruling};
@@ -19,6 +19,8 @@ use skidline_sync::{
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
+
+use crate::requests::send;
 
 pub struct Field {
     pub copies: [Client; 2],
@@ -105,6 +107,16 @@ impl Field {
         };
         let first = JoinSet::from_iter(addresses.iter().map(queue)).join_next().await;
         first.unwrap().unwrap().iter().map(|it| it.name.parse().unwrap()).collect()
+    }
+
+    /// One request for a race, which gets none. A client would make a second if this one were slow.
+    pub async fn ask_once(&self, key: &SecretKey) {
+        let (target, body) = ("POST /v1/queue", serde_json::to_vec(&entry("")).unwrap());
+        let copy = &self.copies[0];
+        let signed = Credentials::sign(key, &copy.league(), copy.now_ms(), target, &body);
+        let answer =
+            send(&self.urls[0], target, ("authorization", &signed.to_string()), &body).await;
+        assert_eq!(answer.0, 202);
     }
 
     pub async fn race_of(&self, keys: &[SecretKey]) -> Race {

@@ -95,7 +95,7 @@ async fn a_process_that_has_died_in_the_queue_unnoticed_is_not_called() {
     let (field, dead, rival) = (Field::open("--seats 2").await, keys(1).remove(0), keys(1));
     // However slow this machine is, the rival comes within the ticket's 5 s.
     while field.count("SELECT key FROM tickets").await == 0 {
-        assert!(field.copies[0].queue(&dead, &entry("")).await.unwrap().is_none());
+        field.ask_once(&dead).await;
         field.sql("UPDATE tickets SET expires = expires + 600000").await;
     }
     let called = timeout(Duration::from_secs(120), field.call(&rival)).await;

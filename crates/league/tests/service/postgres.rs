@@ -45,7 +45,8 @@ async fn a_copy_that_is_paused_as_it_reads_loses_its_locks() {
 async fn two_copies_leave_the_backup_one_of_pgbouncers_twenty_servers() {
     let field = Field::open("").await;
     let (mut locker, began, mut load) = (connect(&field).await, Instant::now(), JoinSet::new());
-    let sql = "BEGIN; LOCK nonces; LOCK players; LOCK tickets";
+    // In the order in which the chores take them, or it could deadlock with one.
+    let sql = "BEGIN; LOCK nonces; LOCK tickets; LOCK players";
     sqlx::raw_sql(sql).execute(&mut locker).await.unwrap();
     let sessions = "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'skidline league %'";
     while began.elapsed() < Duration::from_secs(120) {

@@ -386,13 +386,13 @@ async fn a_life_is_not_called_again_after_a_later_one_has_raced() {
 #[tokio::test]
 async fn nobody_is_barred_for_a_call_that_was_made_after_its_last_request() {
     let (field, all) = (Field::open("--seats 3").await, keys(3));
-    let (its, mut seated) = (entry(""), all.clone());
+    let mut seated = all.clone();
     let rivals = async {
         // However slow this machine is, they come before it lapses.
         field.until_found("UPDATE tickets SET expires = expires + 600000 RETURNING key").await;
         field.call(&all[1..]).await.remove(0)
     };
-    let (_, roster) = tokio::join!(field.copies[0].queue(&all[0], &its), rivals);
+    let ((), roster) = tokio::join!(field.ask_once(&all[0]), rivals);
     let cut_off = roster.seat_of(&all[0].public()).unwrap();
     seated.sort_by_key(|key| roster.seat_of(&key.public()));
     field.until_found("SELECT key FROM handouts").await;
