@@ -39,7 +39,7 @@ async fn every<F: Future<Output = Result<()>>>(
 }
 
 async fn note_uptime(league: &League) -> Result<uptime::Uptime> {
-    uptime::note(&league.database, &league.door, league.settings.hearing_ms()).await
+    uptime::note(&league.database, &league.door, &league.settings).await
 }
 
 async fn close_hearings(league: &League) -> Result<()> {

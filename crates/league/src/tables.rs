@@ -152,10 +152,15 @@ impl Race {
             state: RaceState::Open,
             result: None,
             since: now,
-            due: now + i64::from(call.seconds) * 1200,
+            due: Race::end(now, call.seconds),
             lost: Race::NOT_LOST,
             folio: None,
         }
+    }
+
+    /// The likely end of a race of about so many `seconds`.
+    pub fn end(called_at: i64, seconds: u32) -> i64 {
+        called_at + i64::from(seconds) * 1200
     }
 
     /// Whether this result counts, and the race's folio is known to cover it.

@@ -12,7 +12,9 @@ use serde::Deserialize;
 use skidline_league_client::unix_ms;
 use sqlx::AnyConnection;
 
+use crate::Settings;
 use crate::database::{Connection, Database};
+use crate::tables::Race;
 
 /// A gap is at least this long.
 const GAP_MS: i64 = 3000;
@@ -67,13 +69,13 @@ pub fn date(instant: Instant) -> i64 {
 }
 
 /// Notes that the league is up, if requests come by this copy's `door`.
-pub async fn note(database: &Database, door: &Door, hearing_ms: i64) -> Result<Uptime> {
+pub async fn note(database: &Database, door: &Door, settings: &Settings) -> Result<Uptime> {
     let before = database.servers.up_at();
     let last = the_row(database.connect().await?.select(LAST_NOTE, []).await?)?;
     // A note from the future is taken back on purpose, by whichever copy sees it first.
     let before = if before > unix_ms() + LONG_GAP_MS { 0 } else { before };
     database.servers.handle_note(before, last.up_at);
-    let noted = note_after(last, database, door, hearing_ms).await?;
+    let noted = note_after(last, database, door, settings).await?;
     database.servers.handle_note(0, noted.up_at);
     Ok(noted)
 }
@@ -88,10 +90,13 @@ async fn note_after(
     last: Uptime,
     database: &Database,
     door: &Door,
-    hearing_ms: i64,
+    settings: &Settings,
 ) -> Result<Uptime> {
     let (Some(opened), now) = (door.open_since(), unix_ms()) else { return Ok(last) };
     let times = [now, date(opened), database.servers.last_outage().map_or(0, date)];
+    if last.up_at > now + LONG_GAP_MS {
+        bring_races_back(database, now, settings).await?;
+    }
     if last.up_at >= now - GAP_MS {
         return write(&mut database.connect().await?, &last, times).await;
     }
@@ -102,9 +107,23 @@ async fn note_after(
     let last = Uptime { up_at: gap.start.min(last.up_at), ..last };
     let sql = "UPDATE races SET due = $2 + CASE WHEN due < $1 + $3 THEN due - $1 ELSE $3 END WHERE $1 < $2 AND id IN
         (SELECT id FROM races WHERE state = 'reported' AND due > $1 AND due < $2 + $3 ORDER BY id FOR UPDATE)";
-    transaction.run(sql, [gap.start, gap.end, hearing_ms].map(Into::into)).await?;
+    transaction.run(sql, [gap.start, gap.end, settings.hearing_ms()].map(Into::into)).await?;
     let noted = write(&mut transaction, &last, times).await?;
     transaction.commit().await.map(|()| noted)
+}
+
+/// The clock has been set back. No race is then due later than one that is called `now`.
+/// One that is named for the future would seem to have begun after every outage, so it may have had one.
+async fn bring_races_back(database: &Database, now: i64, settings: &Settings) -> Result<()> {
+    let (mut connection, end) = (database.connect().await?, Race::end(now, settings.seconds));
+    let sql = "UPDATE races SET due = $1 WHERE id IN
+        (SELECT id FROM races WHERE state = 'reported' AND due > $1 ORDER BY id FOR UPDATE)";
+    connection.run(sql, [(end + settings.hearing_ms()).into()]).await?;
+    let sql = "UPDATE races SET due = CASE WHEN state = 'open' AND due > $2 THEN $2 ELSE due END,
+        lost = CASE WHEN lost = $3 THEN $4 ELSE lost END WHERE id IN
+        (SELECT id FROM races WHERE id > $1 AND state IN ('open', 'reported') ORDER BY id FOR UPDATE)";
+    let [end, sound, doubted] = [end, Race::NOT_LOST, Race::MAYBE_LOST].map(Into::into);
+    connection.run(sql, [Race::id_at(now + LONG_GAP_MS).into(), end, sound, doubted]).await
 }
 
 /// It may reach the database long after `now`. So only what was read before, in `last`, can be known to be from the future.

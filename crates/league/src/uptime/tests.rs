@@ -3,6 +3,10 @@ use serde_json::Value;
 use super::*;
 use crate::database::tests::database;
 
+fn settings() -> Settings {
+    clap::Parser::parse_from(["league", "--hearing", "3600"])
+}
+
 fn knocked() -> Door {
     let door = Door::default();
     door.knock();
@@ -45,7 +49,7 @@ async fn a_hearing_whose_end_passes_in_a_gap_keeps_the_time_that_it_had_left() {
         "INSERT INTO races VALUES ('0', '', '[]', 'reported', NULL, 0, {now} - 600000, 0, 'null')"
     ))
     .await;
-    let back_at = note(&database, &knocked(), 3_600_000).await.unwrap().up_at;
+    let back_at = note(&database, &knocked(), &settings()).await.unwrap().up_at;
     assert!(back_at >= now);
     assert_eq!(run("SELECT due FROM races".into()).await[0]["due"], back_at + 600_000);
 }
@@ -59,10 +63,10 @@ async fn a_note_from_the_future_that_another_copy_mends_is_no_rewind() {
     };
     database.servers.handle_note(0, unix_ms() + 7_200_000);
     set(unix_ms()).await;
-    let mended = note(&database, &door, 0).await.unwrap();
+    let mended = note(&database, &door, &settings()).await.unwrap();
     assert_eq!(database.servers.last_changed(), None);
     set(mended.up_at - 1).await;
-    note(&database, &door, 0).await.unwrap();
+    note(&database, &door, &settings()).await.unwrap();
     assert!(database.servers.last_changed().is_some());
 }
 
@@ -82,9 +86,9 @@ async fn a_start_amid_a_cut_hides_no_outage() {
     let killed_at = unix_ms() - 10_000;
     let sql = format!("UPDATE league SET up_at = {killed_at}");
     database.connect().await.unwrap().run(&sql, []).await.unwrap();
-    assert_eq!(note(&database, &door, 0).await.unwrap().up_at, killed_at);
+    assert_eq!(note(&database, &door, &settings()).await.unwrap().up_at, killed_at);
     door.knock();
-    assert!(note(&database, &door, 0).await.unwrap().down_until > killed_at + GAP_MS);
+    assert!(note(&database, &door, &settings()).await.unwrap().down_until > killed_at + GAP_MS);
 }
 
 #[test]
@@ -103,22 +107,4 @@ async fn a_clock_that_is_set_back_hides_no_outage() {
     let last = write(connection, &new, [1_060_000, 900_000, 0]).await.unwrap();
     let back = write(connection, &last, [1_040_000, 1_040_000, 0]).await.unwrap();
     assert!(back.down_until > last.down_until, "known issue L1024: it goes by a quitter's record");
-}
-
-/// The day's gap has given a hearing its minute back, and the clock is then set right.
-#[tokio::test]
-#[should_panic(expected = "known issue L1024")]
-async fn a_clock_that_was_a_day_ahead_for_a_moment_makes_no_hearing_last_a_day() {
-    let ((database, _folder), tomorrow) = (database().await, unix_ms() + 86_400_000);
-    let run = async |sql: String| {
-        database.connect().await.unwrap().select::<Value>(&sql, []).await.unwrap()
-    };
-    run(format!("UPDATE league SET up_at = {tomorrow}")).await;
-    run(format!(
-        "INSERT INTO races VALUES ('0', '', '[]', 'reported', NULL, 0, {tomorrow} + 60000, 0, 'null')"
-    ))
-    .await;
-    note(&database, &knocked(), 60_000).await.unwrap();
-    let late = run(format!("SELECT id FROM races WHERE due > {tomorrow}")).await;
-    assert!(late.is_empty(), "known issue L1024: it ends tomorrow");
 }

@@ -772,3 +772,26 @@ async fn nor_has_one_that_failed_only_to_end_a_hearing() {
     field.until_found(&format!("SELECT id FROM league WHERE up_at > {later}")).await;
     assert_eq!(field.count("SELECT id FROM races WHERE lost = 0").await, 2);
 }
+
+/// The league is as a moment in tomorrow leaves it: the day's gap has given a hearing its time back, and a race was called then.
+#[tokio::test]
+async fn a_clock_that_was_a_day_ahead_for_a_moment_makes_no_hearing_last_a_day() {
+    let field = Field::open("--seats 4 --hearing 3600").await;
+    let race = field.race().await;
+    report(&field, &race, "3", 120, "3210").await;
+    let began = field.copies[0].now_ms();
+    let tomorrow = began + 86_400_000;
+    let sql = format!(
+        "BEGIN; UPDATE league SET up_at = {tomorrow}; UPDATE races SET due = {tomorrow} + 1000;
+        INSERT INTO races SELECT '{tomorrow:011x}', roster, names, 'open', NULL, 0, due, 0, 'null' FROM races; COMMIT"
+    );
+    field.sql(&sql).await;
+    field.until_found(&format!("SELECT id FROM league WHERE up_at < {tomorrow}")).await;
+    let end = field.copies[0].now_ms() + 72_000;
+    for (state, lost, hearing) in [("reported", 0, 3_600_000), ("open", 2, 0)] {
+        let due = format!("due - {hearing} BETWEEN {began} + 72000 AND {end}");
+        let sql =
+            format!("SELECT id FROM races WHERE state = '{state}' AND lost = {lost} AND {due}");
+        assert_eq!(field.count(&sql).await, 1, "{state}");
+    }
+}

@@ -238,6 +238,7 @@ async fn a_hearing_is_rated_anew_though_the_copy_that_turned_players_away_dies()
     let _cut_off = third.serve_until(listener, refuse).await;
     field.sql("ALTER TABLE gone RENAME TO papers").await;
     field.sql("ALTER TABLE away RENAME TO league").await;
+    field.until_up().await;
     let later = unix_ms() + 3000;
     field.until_found(&format!("SELECT id FROM league WHERE up_at > {later}")).await;
     let placed = field.count("SELECT key FROM placings WHERE place IS NOT NULL").await;
