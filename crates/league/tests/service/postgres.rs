@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use skidline_league::League;
 use sqlx::{Connection, PgConnection};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -60,4 +61,16 @@ async fn two_copies_leave_the_backup_one_of_pgbouncers_twenty_servers() {
         let taken = field.count(sessions).await;
         assert!(taken < 20, "known issue L465: they have {taken}");
     }
+}
+
+/// The test plays a copy whose note waits for a standby that has been promoted.
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_start_does_not_wait_for_a_note_that_is_never_committed() {
+    let field = Field::open("").await;
+    let mut stuck = connect(&field).await;
+    sqlx::raw_sql("BEGIN; UPDATE league SET up_at = 1").execute(&mut stuck).await.unwrap();
+    // The limit only turns a hang into a failure.
+    let start = timeout(Duration::from_secs(60), League::open(field.settings.clone())).await;
+    start.expect("it neither serves nor ends").unwrap();
 }
