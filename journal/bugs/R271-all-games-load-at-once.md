@@ -1,6 +1,6 @@
 # R271. If every game loads for 12 s, all leave
 
-**State:** fixed, but for a hang that begins 3.5 to 11 s before the finish. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 Every game's thread was busy for the same 12 s in mid-race. All ended `left`, with no result.
@@ -16,15 +16,31 @@ Its node signs no cells, so that the seat is out at the finish. There a seat who
 The window alone let a game that hung for good in a standstill 7 s before the finish keep its place. To shorten it to 4 s only moved that: a tester had one hang 3 s before the finish, and it kept its place in 2 real races of 4.
 It also removed a game that loaded for 6 s longer than the rest. Another tester found that 2 s longer could be enough. No number suits both, since the node can't know when the race ends. The others do.
 
-## What is left
-A game that hangs for good 3.5 to 11 s before the finish keeps its place, as in version 5. Its node falls behind and reports that it needs a snapshot, which passes for a sign of life.
-To report its game after 3 s mended that, but cost a restarted seat with a hung game its result (`no-quorum-beside-the-result`), and was taken out. **The fix left to try** is a report that says both.
-`a_game_that_hangs_for_good_shortly_before_the_line_is_last` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+## A hang of 3.5 to 11 s before the finish
+That game kept its place, as in version 5. Its node fell behind and reported that it needed a snapshot, which passes for a sign of life. Now a node whose game is away reports that first (`policy/sending.rs::need`).
+No report has to say both: the need for a snapshot only brings offers, which are of no use until the game is back. A new process still asks for its first, so that a restart is no slower.
+
+This had been tried with a wait of 3 s, and taken out because the row `no-quorum-beside-the-result` failed. That row was wrong. Its seat 6 has a game that hangs from the start for 22 s, is out from frame 209 to the finish, and ends `left`.
+The row demanded a result for that seat, which it had only by this bug: a result that removes a seat does not wait for its next process. Four forms were tried, on 6 seeds of each race.
+
+| reports `Game` before `Snapshot` | the hung game is last | the old row |
+|---|---|---|
+| never | 0 | 6 |
+| once it holds a snapshot that the game has yet to load | 6 | 0 |
+| always | 6 | 0 |
+| in its first life, or with a snapshot at hand | 6 | 0 |
+| only if the game has settled a frame | 6 | 6 |
+
+The last passes both only by leaving the bug in for a game that hangs at the start, so it was not taken. The second lets the node ask for a moment, which may be just at the finish.
+The old race is now a row of this bug, and demands that seat 6 is removed. [R4](R4-the-result-and-the-disk.md) has `a-restart-with-a-hung-game-beside-the-result` in its place: the same kill and restart, of a seat that has raced to the end and so is owed the result.
+
+In races of four of about 14 s, with 5 seeds for each of 13 times, a game that hung for good at 6 to 10 s kept its place in 29 of 30, and now in none. Hitches of 6 to 9.5 s that end in time removed nobody.
 
 ## Tests
-The R271 rows of `crates/lab/tests/bugs/table.rs`. The checker took a game that came back after the result for one that had kept its seat by right, and no longer does.
+The R271 rows of `crates/lab/tests/bugs/table.rs`. The rig of `a_seat_that_gains_too_little_on_the_race_asks_for_a_snapshot` never ran its game, and now has it answer. The checker took a game that came back after the result for one that had kept its seat by right, and no longer does.
 
 ## Cost
 If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s.
 If a game is out at the finish in a hitch, the result may wait until it is back, or for 10 s.
 One that hangs in a standstill within 1.6 s of the line crosses it on inputs that were signed by then or are only dropped, and keeps its place, as one that dies there does ([X12](X-no-fix.md)).
+A peer that falls behind in a hitch is offered a snapshot only once its game is back, a round trip later. A game that hangs in the last 3.5 s is never out, and crosses the line on its last controls.

@@ -1,6 +1,6 @@
 # W46. One liar kept a quitter's seat
 
-**State:** fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter that keeps up, and open for a seat that is dead, cut off or far behind. **Found by:** the search.
+**State:** fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter, and open for a seat that is dead or stays cut off. **Found by:** the search.
 
 ## How it showed
 A seat quit while it was out, and one liar went on calling it heard. It was never timed out, and its idle kart kept its place. That was so among four or five, and wherever a bare quorum raced.
@@ -20,6 +20,10 @@ Among fewer no count will do, but a quitter is still there, and can say so itsel
 | Once its window is seen not to run | A liar needs to call it heard in only one frame after the finish. |
 | **When it is overdue, and at the finish** | A window can't close for 140 frames after the last, which is time enough. |
 
+A tester found that a quitter which had been cut off both ways for 5 s was not brought back. It needs a snapshot to sign again, and a leaver that the rest can spare asks for none, since a report says only one of the two.
+But it can fetch without that: the report only brings offers, for which it waited before it would load. It now goes by the newest certificate that the votes have given it (`policy/diagnosis.rs::knows_the_newest`).
+To report `Leave` and `Snapshot` in turn was not built: a peer that heard the second first would take it for a sign of life. Among three and four, with cuts of 6 to 10 s, the quitter kept its place in 20 of 20, and now in none (`a-quitter-far-behind-and-a-liar`).
+
 ## What is left
 A whole minority of liars can keep a seat that is dead or cut off, as one can among three or four. So can one once eight have shrunk to six or five, since fewer marks than a quorum would let a minority of the roster [remove an honest seat](W624-most-of-a-shrunken-race-accuse.md). Three things limit what any rule can do there.
 
@@ -38,9 +42,6 @@ Two voters see the same in both races, so no rule of theirs can refuse the one a
 the dead seat's coasting kart by the standings all the same. So it was left out.
 The third voter could be made to count only signed and dated signs of life, which it can pass on. But that times out an honest seat that is deaf or has no clock yet, a wrong answer with no liar at all.
 
-A tester found that a quitter which has been cut off both ways for 5 s is not brought back. It needs a snapshot to sign again, and a leaver that the rest can spare asks for none, since a report says only one of the two.
-**The fix left to try** is to have it fetch in a race with a bare quorum, with a report that says both. `a_quitter_that_is_far_behind_is_last_though_a_liar_calls_it_heard` is expected to fail.
-
 ## Tests
 The W46 rows of `crates/lab/tests/bugs/table.rs`. The model's `out_at_the_finish` draws the liars and who races, for 3 to 12 seats, with mutants for a quorum, a majority and `m` marks.
 `back_to_leave` has a whole minority call a quitter heard, with a mutant that vouches for none.
@@ -48,3 +49,4 @@ The W46 rows of `crates/lab/tests/bugs/table.rs`. The model's `out_at_the_finish
 
 ## Cost
 [Version 6](../version-6.md). Among five, three seats can time out a suspended one, where it took four. Among eight, four can while at most six race, where it took five. Those are still more than can be faulty, but so many liars could only deny a result before.
+A leaver that is far behind loads a snapshot and plays on, even where no liar makes that necessary.

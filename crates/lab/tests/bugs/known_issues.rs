@@ -56,10 +56,6 @@ known! {
         "a-death-and-a-date-that-is-set" => ResultFor(&[1]);
     a_dead_seat_among_few_is_last_though_a_liar_calls_it_heard, "known issue W46":
         "a-death-and-a-liar-among-four" => Last(3);
-    a_quitter_that_is_far_behind_is_last_though_a_liar_calls_it_heard, "known issue W46":
-        "a-quitter-far-behind-and-a-liar" => Removes(3);
-    a_game_that_hangs_for_good_shortly_before_the_line_is_last, "known issue R271":
-        "a-game-hangs-shortly-before-the-line" => Removes(3);
     liars_and_a_cut_give_no_second_result, "known issue X1":
         "two-liars-and-a-cut" => OneResult,
         "one-liar-of-three-and-a-cut" => OneResult,

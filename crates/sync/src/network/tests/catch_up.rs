@@ -56,7 +56,7 @@ fn a_seat_that_gains_too_little_on_the_race_asks_for_a_snapshot() {
         (1..=70).any(|beat| {
             rig.hold("01234567", 130 + beat * frames_a_beat).pass(FRAME);
             let now = rig.report("1234567", holding(380 + beat)).now();
-            rig.node.tick(now, |_, _| {});
+            rig.refresh().node.tick(now, |_, _| {});
             rig.node.supply().1.situation.need == Need::Snapshot
         })
     };
