@@ -1,6 +1,6 @@
 # W24. A glitch that nobody contradicts goes into the result
 
-**State:** fixed, but for a liar in a duel with slow physics or a hitch, and a fault that lasts. **Found by:** a tester.
+**State:** fixed, but for a liar in a duel with slow physics or on a busy machine, and a fault that lasts. **Found by:** a tester.
 
 ## How it showed
 One bit flipped in a duellist's state, and its rival left before the next checkpoint. The result verified, and `skidline replay` rejected it, in 2 of 2 real races. The same comes of a glitch at any time after the others have left.
@@ -15,12 +15,15 @@ those is honest, or a [rerun](W15-one-glitch-and-a-liar.md) has come to it again
 
 A duellist does the same, with its rival taken for a liar, until one of its reruns has lasted for over 45 beats (`Recovery::is_slow`). In `glitch-and-a-liar-in-a-duel` the glitch was in 20 results of 20, and is now in none.
 
-A tester found a gap: the beats of a hitch count too, and `is_slow` never clears. So with 0.5 ms of physics, one hitch of 0.9 s just after a checkpoint let a later glitch into the result, in 3 of 3 (`one-hitch-ends-the-reruns`, which is expected to fail).
-Left to try: count no beats while the game is away, or try a rerun again later. The fix also caused [R904](R904-a-duel-waits-for-ever.md).
-No test shows any longer that a duel's `Diverged` is taken back after a repair.
+A tester found a gap: the beats of a hitch count too, and `is_slow` never clears. So with 0.5 ms of physics, one hitch of 0.9 s just after a checkpoint let a later glitch into the result, in 3 of 3 (`one-hitch-ends-the-reruns`).
+Now a rerun during which the game is away for over 250 ms is not timed (`policy/diagnosis.rs::is_hitch`), and each rerun is timed by itself. To leave out only the beats of the hitch was built first. That failed in 5 of 5 with 1 ms of physics and a hitch of 3 s,
+since the game then catches up before the rerun goes on. With 0.5 or 1 ms and hitches of 0.9, 3 and 6 s, the glitch is now repaired in 30 of 30, and was in none. A machine that is slow for a while with no such hitch still ends the reruns for good:
+to try again later would stall a duel with slow physics each time.
+
+The fix also caused [R904](R904-a-duel-waits-for-ever.md).
 
 ## Tests
-The W24 rows of `crates/lab/tests/bugs/table.rs`. `a_liar_in_a_duel_with_slow_physics_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail, as are the other W24 tests there, such as a fault that lasts, and the stall with slow physics among three (54%, where it was 1.4%). `skidline check` passes such races.
+The W24 rows of `crates/lab/tests/bugs/table.rs`, and `a_duel_takes_back_its_divergence_once_the_wrong_seat_is_repaired` in `crates/sync/tests/session/obstacles.rs`. `a_liar_in_a_duel_with_slow_physics_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail, as are the other W24 tests there, such as a fault that lasts, and the stall with slow physics among three (54%, where it was 1.4%). `skidline check` passes such races.
 
 ## Cost
 A player who is left alone simulates each frame twice. So do two of three while the third is away, differs or lies. A certificate among three comes one trip later, or a rerun later, and so does their result.

@@ -88,8 +88,7 @@ known! {
     a_player_who_quits_in_a_freeze_at_the_line_is_last, "known issue X12":
         "quit-in-a-freeze" => Last(0);
     a_liar_in_a_duel_with_slow_physics_gets_no_glitch_into_the_result, "known issue W24":
-        "slow-glitch-and-a-liar-in-a-duel" => Replays(0),
-        "one-hitch-ends-the-reruns" => Replays(0);
+        "slow-glitch-and-a-liar-in-a-duel" => Replays(0);
     a_duellist_need_not_sit_out_the_wait_for_a_hung_quitter, "known issue W253":
         "the-rival-leaves-the-wait" => ResultFor(&[0]);
     a_seat_with_slow_physics_loses_no_input_to_its_repair, "known issue R8":

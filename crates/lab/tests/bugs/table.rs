@@ -275,6 +275,7 @@ pub const ROWS: &[Row] = &[
     row("W26", "two-quitters-seen-by-different-racers", &[ResultFor(&[0])]),
     row("W26", "out-at-the-finish-and-closes-after-it", &[Keeps(&[0]), ResultFor(&[1])]),
     row("W24", "glitch-and-a-liar-in-a-duel", &[ResultFor(&[0]), Replays(0)]),
+    row("W24", "one-hitch-ends-the-reruns", &[ResultFor(&[0]), Replays(0)]),
     row("R904", "a-duel-waits-for-ever", &[ResultFor(&[0, 1]), Replays(0)]),
     row("W24", "a-glitch-and-no-votes-among-three", &[Races(0, 100), ResultFor(&[0])]),
     row("W24", "last-player-wrong-across-the-last-checkpoint", &[ResultFor(&[2]), Replays(2)]),
