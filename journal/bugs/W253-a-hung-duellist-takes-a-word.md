@@ -26,4 +26,8 @@ The wait only withholds a vote, so it has no model of its own.
 
 ## Cost
 A duellist who leaves waits for its rival's game to come back. If it leaves a hung game of its own, its rival waits 45 s for the race to go on, where it was 11.
-A rival who leaves in that wait has no result, which version 5 had after 11 s. A tester showed that in 3 of 3, and `the-rival-leaves-the-wait` is expected to fail. Left to try: concede before going as deserted.
+A rival who leaves in that wait has no result, which version 5 had after 11 s. A tester showed that in 3 of 3, and `the-rival-leaves-the-wait` is expected to fail.
+
+To concede as soon as the rival leaves too was built, and left out. It gave that race its result in 3 of 3, but only because the finish was under 2 s away, which is how long a leaver stays. In a race of 30 s it gave none in 9 of 9, and nor does version 5.
+And the rival chooses when it says that it leaves. So a cheater could take the place of a kart that had crossed the line unseen after a hang of 11 s, where it now takes 45: `nor_does_it_give_that_place_up_because_its_rival_leaves_too` fails with that change.
+To stay for the rest of the 45 s would win nothing, since the rival is then alone in a race that nobody has won. A rival that has finished does stay, and had its result in 60 of 60.
