@@ -36,6 +36,7 @@ fn the_stalls_of_the_screen_are_blamed_on_the_seat_that_it_waits_for() {
             news: vec![News::Stalled],
             settled,
             shown,
+            has_run: true,
             emptied: vec![],
         });
     }
@@ -58,6 +59,7 @@ fn a_stall_for_a_verdict_is_blamed_on_the_late_seat_and_never_on_a_juror() {
                 news: vec![News::Stalled],
                 settled,
                 shown,
+                has_run: true,
                 emptied: vec![],
             });
         }
