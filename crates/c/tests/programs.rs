@@ -503,7 +503,9 @@ fn a_second_launch_is_told_of_the_first_and_not_of_its_port() {
     let rival = UdpSocket::bind(addresses[1]).unwrap();
     rival.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     let mut third = launch.spawn().unwrap();
-    let greeting = rival.recv(&mut [0; 2048]);
+    let greeting = std::iter::repeat_with(|| rival.recv(&mut [0; 2048]).map_err(|it| it.kind()))
+        .find(|it| *it != Err(std::io::ErrorKind::Interrupted))
+        .unwrap();
     third.kill().unwrap();
     let said = third.wait_with_output().unwrap().stderr;
     assert!(greeting.is_ok(), "{}", String::from_utf8_lossy(&said));

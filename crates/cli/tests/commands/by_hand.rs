@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::io::Read;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::process::Command;
-use std::time::Duration;
 
 use nix::sys::signal::Signal;
 
@@ -244,7 +243,6 @@ fn a_proxy_stays_on_the_link_though_it_sends_from_another_port() {
         let pin = format!("--seconds 3 --peer {}={}", 1 - seat, front.local_addr().unwrap());
         std::thread::spawn(move || {
             let mut buffer = [0; 2000];
-            front.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
             while let Ok(len) = front.recv(&mut buffer) {
                 back.send_to(&buffer[..len], (host(), 7024 - seat as u16)).unwrap();
             }

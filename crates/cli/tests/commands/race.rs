@@ -88,17 +88,20 @@ fn a_race_that_nobody_comes_to_breaks_no_promise() {
 #[test]
 fn a_glitch_leaves_both_states_for_comparing() {
     let bench = race(6, &["at_s = 0.5, kind = 'glitch', seats = [4]"]);
-    let frame = events(&bench, 4, "load")[0]["frame"].clone();
-    let settled = |seat| {
+    let settled = |seat, frame: i64| {
         let line = events(&bench, seat, "settle").into_iter().find(|line| line["frame"] == frame);
         line.unwrap()["hash"].take()
     };
+    let frames =
+        |seat, ev| events(&bench, seat, ev).into_iter().flat_map(|it| it["frame"].as_i64());
+    let frame = frames(0, "checkpoint").find(|&it| settled(4, it) != settled(0, it)).unwrap();
+    // If that certificate is slow, it has meanwhile run again from an earlier one.
+    assert!(frames(4, "load").next().unwrap() <= frame);
     let saved = |whose| {
         let path = bench.path(&format!("race-0000/seat-4.diverged-{frame}.{whose}"));
         skidline_sync::Hash::of(&std::fs::read(path).unwrap()).to_string()
     };
-    assert_eq!([settled(4), settled(0)], [saved("own"), saved("certified")]);
-    assert_ne!(settled(4), settled(0));
+    assert_eq!([settled(4, frame), settled(0, frame)], [saved("own"), saved("certified")]);
 }
 
 #[test]

@@ -48,7 +48,10 @@ impl Peer {
         let mut buffer = [0; 2048];
         socket.set_read_timeout(Some(crate::LONG)).unwrap();
         let (length, node) = loop {
-            let came = socket.peek_from(&mut buffer).unwrap();
+            let came = match socket.peek_from(&mut buffer) {
+                Err(error) if error.kind() == std::io::ErrorKind::Interrupted => continue,
+                came => came.unwrap(),
+            };
             if buffer[0] >= 0x80 {
                 break came;
             }
