@@ -44,6 +44,8 @@ pub struct Timeline<G: Game> {
     /// States to copy into, since a big game's are costly to allocate.
     spare: Vec<G::State>,
     rollbacks: (u64, u64),
+    /// The head from before a load that took it back, only to be drawn.
+    still: Option<(Frame, G::State)>,
 }
 
 impl<G: Game> Timeline<G> {
@@ -58,6 +60,7 @@ impl<G: Game> Timeline<G> {
             guesses: VecDeque::new(),
             spare: Vec::new(),
             rollbacks: (0, 0),
+            still: None,
         }
     }
 
@@ -83,13 +86,23 @@ impl<G: Game> Timeline<G> {
     }
 
     /// The state before the head.
-    pub fn previous_state(&self) -> &G::State {
+    fn previous_state(&self) -> &G::State {
         let guessed = self.guesses.iter().map(|(_, state)| state);
         guessed.rev().chain([&self.state]).nth(1).unwrap_or(&self.previous)
     }
 
+    /// The frame to draw, its state, and the state before. They stand still while frames that were shown are played again.
+    pub fn picture(&self) -> (Frame, &G::State, &G::State) {
+        match &self.still {
+            Some((frame, state)) if *frame > self.head() && !self.over => (*frame, state, state),
+            _ => (self.head(), self.head_state(), self.previous_state()),
+        }
+    }
+
     /// Gives up everything for a certified state.
     pub fn load(&mut self, game: &G, frame: Frame, state: G::State) {
+        let (shown, its_state, _) = self.picture();
+        self.still = (shown > frame).then(|| (shown, its_state.clone()));
         self.over = game.ranking(&state).is_some();
         self.previous.clone_from(&state);
         (self.settled, self.state) = (frame, state);

@@ -1,5 +1,7 @@
 //! After a divergence the game gets both states.
 
+use std::cell::Cell;
+
 use skidline_sync::{Config, Divergence, Event, Frame, Game, Hash, Obstacle};
 
 use crate::SECOND;
@@ -83,4 +85,21 @@ fn both_sides_of_a_split_duel_keep_their_state_when_they_leave() {
         let [first, second] = [0, 1].map(|at| table.peers[at].session.node().last_divergence());
         assert_ne!(first.unwrap().own, second.unwrap().own, "{later} s apart");
     }
+}
+
+#[test]
+fn a_repair_takes_the_screen_back_by_at_most_two_frames() {
+    let mut table = Table::new(2, &Config::default());
+    table.peers[0].session.game_mut().glitch = Some((Frame(125), 1));
+    let (newest, furthest_back) = (Cell::new(Frame::START), Cell::new(0));
+    table.run_until(|table| {
+        let session = &table.peers[0].session;
+        if let Some((frame, _)) = session.screen() {
+            newest.set(frame.max(newest.get()));
+            furthest_back.set(furthest_back.get().max(newest.get() - frame));
+        }
+        session.ending().is_some()
+    });
+    assert!(table.peers[0].session.node().last_divergence().is_some());
+    assert!(furthest_back.get() <= 2, "{} frames", furthest_back.get());
 }
