@@ -93,22 +93,23 @@ async fn note_after(
     settings: &Settings,
 ) -> Result<Uptime> {
     let (Some(opened), now) = (door.open_since(), unix_ms()) else { return Ok(last) };
-    let times = [now, date(opened), database.servers.last_outage().map_or(0, date)];
+    let times = |now| [now, date(opened), database.servers.last_outage().map_or(0, date)];
     if last.up_at > now + LONG_GAP_MS {
         bring_races_back(database, now, settings).await?;
     }
     if last.up_at >= now - GAP_MS {
-        return write(&mut database.connect().await?, &last, times).await;
+        return write(&mut database.connect().await?, &last, times(now)).await;
     }
     // Whichever copy ends the gap gives each hearing back the time that it had left.
     let mut transaction = database.begin().await?;
-    let gap =
-        the_row(transaction.select(&format!("{LAST_NOTE} FOR UPDATE"), []).await?)?.up_at..now;
+    let locked = the_row(transaction.select(&format!("{LAST_NOTE} FOR UPDATE"), []).await?)?;
+    // The wait for that is part of it.
+    let gap = locked.up_at..unix_ms();
     let last = Uptime { up_at: gap.start.min(last.up_at), ..last };
     let sql = "UPDATE races SET due = $2 + CASE WHEN due < $1 + $3 THEN due - $1 ELSE $3 END WHERE $1 < $2 AND id IN
         (SELECT id FROM races WHERE state = 'reported' AND due > $1 AND due < $2 + $3 ORDER BY id FOR UPDATE)";
     transaction.run(sql, [gap.start, gap.end, settings.hearing_ms()].map(Into::into)).await?;
-    let noted = write(&mut transaction, &last, times).await?;
+    let noted = write(&mut transaction, &last, times(gap.end)).await?;
     transaction.commit().await.map(|()| noted)
 }
 

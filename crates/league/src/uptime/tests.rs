@@ -55,6 +55,21 @@ async fn a_hearing_whose_end_passes_in_a_gap_keeps_the_time_that_it_had_left() {
 }
 
 #[tokio::test]
+async fn a_gap_lasts_until_the_note_that_ends_it_has_the_database() {
+    let ((database, _folder), door, settings) = (database().await, knocked(), settings());
+    let busy = database.connect().await.unwrap();
+    let last = Uptime { up_at: 0, up_since: 0, down_until: 0 };
+    let free = async {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        let freed_at = unix_ms();
+        drop(busy);
+        freed_at
+    };
+    let (noted, freed_at) = tokio::join!(note_after(last, &database, &door, &settings), free);
+    assert!(noted.unwrap().up_at >= freed_at);
+}
+
+#[tokio::test]
 async fn a_note_from_the_future_that_another_copy_mends_is_no_rewind() {
     let ((database, _folder), door) = (database().await, knocked());
     let set = async |up_at: i64| {
