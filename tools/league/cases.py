@@ -775,6 +775,14 @@ async def switched_postgres(rig):
             return all([await is_healthy(copy) for _ in range(40)])
 
         await until(is_always_healthy, "it keeps connections that only read", 30)
+        later = int(time.time() * 1000) + 1500
+
+        # The new server lacks the old one's last notes. A request that is on its way as the copy finds that out is stale.
+        async def has_noted_there():
+            await copy.get("/v1/league")
+            return old.select(f"SELECT 1 FROM league WHERE up_at > {later}")
+
+        await until(has_noted_there, "it does not note that it is up")
         await finished(copy, 4)
 
 
