@@ -1063,6 +1063,13 @@ fn a_leaver_that_is_not_removed_was_needed_to_the_end_and_ranks_below_all_who_st
     assert!(!flagged(crash, &outs, 7));
     assert!(flagged(crash, &outs, 6) && flagged("", &[], 7));
     assert!(flagged("kind='pause', seats=[0], at_s=30.0, for_s=0.1", &[], 7), "six were enough");
+    // Beside just a quorum, only one that is out at the finish is kept.
+    let (two, gone) = ("kind='kill', seats=[0,1], at_s=24.0", |index| (index, 1446, None));
+    let out = |index| (index, 1566, Some(2 * LAST));
+    assert!(!flagged(two, &[gone(0), gone(1), out(7)], 7));
+    assert!(flagged(two, &[gone(0), gone(1)], 7), "it was racing");
+    assert!(flagged(two, &[gone(0), gone(1), out(6)], 6), "it ranks above one that stayed");
+    assert!(flagged("kind='kill', seats=[0], at_s=24.0", &[gone(0), out(7)], 7), "six raced");
 }
 
 #[test]
