@@ -103,26 +103,41 @@ static class Misuse
         stayer.Abandon();
     }
 
-    static void APeerWhoseSendHasFailedLeavesPolitely(bool inBackground)
+    static void FailASend(Pipe pipe)
     {
-        var leaver = InADuel(new Counter(), "-7" + inBackground, out var stayer, out var staying, out var pipe);
-        var failures = 1;
+        var sends = 0;
         Pipe.OnSend = it =>
         {
-            if (it == pipe && failures-- > 0) throw new IOException();
+            if (it == pipe && Interlocked.Increment(ref sends) == 1) throw new IOException();
         };
-        Throws<IOException>(() =>
-        {
-            for (; !leaver.Refresh(0).Done; Thread.Sleep(8)) stayer.Refresh(0);
-        });
+        while (Volatile.Read(ref sends) < 2) Thread.Sleep(1);
         Pipe.OnSend = null;
-        if (inBackground) leaver.DisposeInBackground();
-        var thread = new Thread(leaver.Dispose);
-        thread.Start();
+    }
+
+    static void APeerWhoseSendHasFailedLeavesPolitely(bool isTold)
+    {
+        var leaver = InADuel(new Counter(), "-7" + isTold, out var stayer, out var staying, out var pipe);
+        FailASend(pipe);
+        if (isTold)
+        {
+            Throws<IOException>(() => leaver.Refresh(0));
+            leaver.Leave();
+        }
+        var thread = leaver.DisposeInBackground();
         while (!staying.SawRemoval && !stayer.Refresh(0).Done) Thread.Sleep(8);
         thread.Join();
         Expect(staying.SawRemoval);
         stayer.Abandon();
+    }
+
+    // With its rival gone, a polite leave would take a minute.
+    static void APeerThatHasThrownAndHasNotLeftMakesWayForTheNext()
+    {
+        var peer = InADuel(new Counter(), "-8", out var stayer, out _, out var pipe);
+        FailASend(pipe);
+        Throws<IOException>(() => peer.Refresh(0));
+        stayer.Abandon();
+        Expect(peer.DisposeInBackground().Join(TimeSpan.FromSeconds(30)));
     }
 
     static void ABrokenPeerIsDisposedOfInTheBackground()
@@ -294,6 +309,8 @@ static class Misuse
         APeerWhoseSendHasFailedLeavesPolitely(false);
         WriteRoster(keys);
         APeerWhoseSendHasFailedLeavesPolitely(true);
+        WriteRoster(keys);
+        APeerThatHasThrownAndHasNotLeftMakesWayForTheNext();
         WriteRoster(keys);
         ABrokenPeerIsDisposedOfInTheBackground();
         WriteRoster(keys);

@@ -55,6 +55,7 @@ namespace Skidline
 
         public bool HasThrown => Volatile.Read(ref thrown) != null;
         public bool IsSpoiled => isSpoiled;
+        public bool IsTold => isTold;
 
         public Callbacks(Game game)
         {

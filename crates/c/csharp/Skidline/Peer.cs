@@ -24,6 +24,7 @@ namespace Skidline
         // Both change under a lock on `callbacks`, which is never held over a call that waits or calls back.
         ulong handle;
         Thread leaver;
+        volatile bool hasLeft;
 
         /// <summary>Joins a race, or after a crash rejoins it. Refresh straight away.</summary>
         public Peer(Game game, Options options)
@@ -104,7 +105,11 @@ namespace Skidline
         /// Leaves the race, and returns at once. Close the game's screen: Settled and Notice are not called again. The rest may
         /// need this seat for up to 80 s, so keep refreshing until Done, or dispose of the peer.
         /// </summary>
-        public void Leave() => Native.Check(Native.skidline_peer_leave(handle));
+        public void Leave()
+        {
+            Native.Check(Native.skidline_peer_leave(handle));
+            hasLeft = true;
+        }
 
         /// <summary>
         /// Before the peer is done, this leaves politely, and blocks while the rest need it: 80 s at most. Once the peer is gone,
@@ -147,7 +152,9 @@ namespace Skidline
         /// <summary>Disposes of it at once, unless it is leaving in the background. The others take that for a crash.</summary>
         public void Abandon() => End(Native.skidline_peer_abandon);
 
-        Func<ulong, Code> Ender() => callbacks.IsSpoiled ? (Func<ulong, Code>)Native.skidline_peer_abandon : Native.skidline_peer_free;
+        // A game that has caught an exception, and has not left, may mean to join again in time.
+        Func<ulong, Code> Ender() =>
+            callbacks.IsSpoiled || callbacks.IsTold && !hasLeft ? (Func<ulong, Code>)Native.skidline_peer_abandon : Native.skidline_peer_free;
 
         // Even with no handle: a transport that waited for the leaver would wait for itself, and so is told Busy.
         void End(Func<ulong, Code> free)
