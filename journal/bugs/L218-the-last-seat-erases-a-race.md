@@ -28,3 +28,6 @@ A dead heat in such a race is not rated until its result comes.
 A review proposed that, since a larger quorum signs it. But that quorum does not know the order. A game gives `ranking` and its draws only at the end, and until then promises only the frame of each crossing.
 `standings` may be empty, has no draws, and need not agree with the ranking: a penalty can part two who crossed together. So two races can be the same up to the record, and differ in that pair's true order.
 A record that fixed it would sign a wrong result for an honest race, to spare one that has a cheater an unrated pair. It takes a new promise from each game, its final order at the line. That was not built.
+
+## A second reading
+A review finds that this holds for today's `Game`. It reaches only two removed seats that crossed in one frame.

@@ -25,6 +25,10 @@ In the other race it is a no-show, which is not rated, and not barred either, si
 
 The client could take a new life whenever an answer is lost. That was not done: a paused copy can then save the old life's ticket over the new one's, and the player would miss its race for a mere pause ([L12](L12-barred-for-a-paused-copy.md)).
 
+## A second reading
+A review finds that this holds for requests, but not for a life. A request could say when its life first asked. A copy could then answer `missed` if that is before its start or its last rewind, and it holds no call for it.
+The objection from L12 no longer holds, since no request overrides a later one of its key. **That is the fix left to try.** It changes the form of a request, and was not built.
+
 ## Tests
 `a_request_from_before_a_copy_was_started_must_be_signed_anew` in `crates/league/tests/service/requests.rs`.
 `an_old_database_calls_no_life_that_has_been_called_before` and `a_request_is_good_once_though_the_database_goes_back_under_running_copies` in `known_issues.rs` are expected to fail.

@@ -1,6 +1,6 @@
 # L319. A restore unrates an abandoned race for good
 
-**State:** open, and has no fix while a seat is silent. **Found by:** a tester.
+**State:** open, and has no fix if the silent seats and the possible liars make a quorum. **Found by:** a tester.
 
 ## How it showed
 Every paper came back, and nobody was rated, since two killed seats never had a record.
@@ -21,6 +21,10 @@ Only that seat can say that it has no paper. A request for that was not built, a
 
 The rule that a paper with no news moves nobody at first kept an older record's winner after a restore, which a tester found. It is now not applied to a race that has lost papers:
 `a_newer_record_that_returns_takes_back_the_win_of_an_older_one`.
+
+## A second reading
+A review finds that this holds for a duel, and wherever the silent seats and the possible liars make a quorum. With fewer silent, the others could sign that they have ended and never endorsed a result.
+Records are not final today, so they don't prove that. **That is the fix left to try.** It changes what is signed, and was not built.
 
 ## Tests
 `an_abandoned_race_is_rated_again_once_its_papers_are_back` and `a_restore_unrates_no_race_of_which_a_quorum_never_had_a_paper`, in `crates/league/tests/service`, are expected to fail.

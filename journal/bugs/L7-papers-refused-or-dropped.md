@@ -25,6 +25,9 @@ no more for each second, since an address pays by the byte up to its burst. Only
 An honest race with three liars gives the same long paper, so it can't be refused. Its log is what makes it verify and what convicts the signers of a second result, so
 it can't be cut or dropped once it has a receipt. It is mostly signatures, which don't compress. And short made-up races would fill the disk as well.
 
+## A second reading
+A review finds that this holds, and gives no wrong answer. To spool slow bodies to disk would only move the limit of 128 places.
+
 ## Tests
 In `crates/league/tests/service`: `a_result_counts_though_three_liars_have_had_all_their_lives`, `a_paper_that_is_not_kept_gets_no_receipt`, `each_record_with_a_receipt_counts_in_whichever_order_they_come`,
 `a_record_that_leaves_out_a_latecomer_bars_nobody`, `one_life_is_never_in_two_rosters` and `a_seat_that_is_in_a_voids_standings_many_times_has_one_place`.

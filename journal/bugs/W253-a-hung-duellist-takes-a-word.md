@@ -20,6 +20,9 @@ To refuse for ever was built. A tester then had a duellist's game freeze and its
 A duellist whose kart crosses the line in a hang of over 45 s, and who quits in the first seconds of that hang, can lose its place to a cheating rival. Without the quit the race stands still within 3.5 s, and no record is due.
 A record that left the place open would not help: the rival then writes the finish alone. Nor would a new field, since neither the hung node nor a league has the physics to judge it by.
 
+## A second reading
+A review finds this a choice, and no impossibility. No rule gives both the honest rival its result and the hung seat its place. To refuse for ever ends the wrong answer, and breaks P26.
+
 ## Tests
 The W253 rows of `crates/lab/tests/bugs/table.rs`. The first failed on 18 seeds of 20, and now on none. `crates/sync/src/node/tests/proposals.rs` has the rule, and `a_duellist_keeps_a_place_that_it_has_not_seen_however_long_its_game_hangs`, which is expected to fail.
 The wait only withholds a vote, so it has no model of its own.

@@ -17,6 +17,10 @@ To wait for a slow fetch would. But until that has come, the seat can't tell its
 (`a_fetch_that_is_too_slow_does_not_put_off_the_removal_of_a_divergent_peer`). So only a quicker fetch can do better.
 In that race the replay takes 20 ms, which leaves about 3.4 s for 768 KiB, or 1.9 Mbit/s. Seven uplinks have about 3 Mbit/s to spare, so a perfect fetch would only move the limit to about 1.6 MiB of state.
 
+## A second reading
+A review finds that this holds only above about 1.6 MiB: by these numbers, a better fetch would mend the race that showed it. Beyond that, the seat could sit out from the third checkpoint, and be removed as of that frame
+if it is wrong again. That would tell of the removal later than P2 says. **Both are left to try.**
+
 ## Tests
 `only_the_pieces_that_a_glitch_has_spoiled_are_fetched` in `crates/sync/tests/session/divergence.rs`. `a_glitch_in_a_big_state_removes_nobody` in `crates/lab/tests/bugs/known_issues.rs` is still expected to fail.
 

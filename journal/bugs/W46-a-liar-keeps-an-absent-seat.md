@@ -42,6 +42,10 @@ Two voters see the same in both races, so no rule of theirs can refuse the one a
 the dead seat's coasting kart by the standings all the same. So it was left out.
 The third voter could be made to count only signed and dated signs of life, which it can pass on. But that times out an honest seat that is deaf or has no clock yet, a wrong answer with no liar at all.
 
+## A second reading
+A review finds a fix that this overlooks. The two races look alike only because the third voter believes unsigned reports. Let it demand a signed and dated sign of life only of a suspended seat that all other racers miss, and add the refusal.
+That would time out only a seat that is deaf and reaches one racer, which is not timely. **This is the fix left to try.** It changes the protocol's rules, and was not built.
+
 ## Tests
 The W46 rows of `crates/lab/tests/bugs/table.rs`. The model's `out_at_the_finish` draws the liars and who races, for 3 to 12 seats, with mutants for a quorum, a majority and `m` marks.
 `back_to_leave` has a whole minority call a quitter heard, with a mutant that vouches for none.

@@ -12,7 +12,7 @@ The winner left just after the line, and was removed. The loser, now a quorum of
 The record that removes a seat fixes its place: last, or if it had crossed the line, ahead of all who crossed later. `verify` holds the ranking to that, and says how many keys a result rests on.
 A leaver that has just crossed the line stays for the result. A peer votes on no record beyond what it has settled. If its game has hung it only seconds what more have prevoted than can be liars.
 
-The last quorum still orders its own members, writes the teams and the payload, and can withhold the result.
+The last quorum still orders its own members, writes the payload, and can withhold the result.
 
 ## Tests
 `the_last_member_cannot_write_an_ending_of_its_own` in `crates/lab/tests/holes.rs`, and `it_says_how_few_keys_the_result_of_a_shrunken_race_rests_on` in `crates/cli/tests/commands/verify.rs`.
@@ -32,3 +32,6 @@ So any rule that takes an honest last player's payload takes a false one too. Th
 
 A review proposed to call such a payload unproved until a replay confirms it. That is a label and changes no answer: `verify` says already how many keys a result rests on, and `replay` rejects a false payload.
 `the_last_member_cannot_write_a_payload_of_its_own` in `crates/lab/tests/holes.rs` is expected to fail.
+
+## A second reading
+A review finds that the argument holds. It reaches any last quorum of liars, and the times of those who left, but no place or rating.
