@@ -11,10 +11,11 @@ The library was right: such a seat has a place to lose ([protocol](../../docs/pr
 The checker took a leaver for silent for good, unless it quit after the *last* frame.
 
 ## Fix
-It goes by the frame in which the replays say that this kart crossed the line. That is looser, but only for a seat that quit after it, and only from when its other faults had ended.
+It goes by the frame in which the replays say that this kart crossed the line. That is looser, but only for a seat that quit after it and before its other faults had ended, and only from when they had.
+At first a fault that had healed long before was enough, as a review found.
 
 ## Tests
-`a_seat_that_is_cut_off_may_quit_once_it_has_crossed_the_line` in `crates/lab/src/check/tests.rs`. A quit one frame sooner is still flagged, and so is a cut that outlasts the window.
+`a_seat_that_is_cut_off_may_quit_once_it_has_crossed_the_line` in `crates/lab/src/check/tests.rs`. A quit one frame sooner is still flagged, and so are a cut that outlasts the window and one that was long over.
 
 ## Cost
 None.

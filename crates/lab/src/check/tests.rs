@@ -1120,6 +1120,10 @@ fn a_seat_that_is_cut_off_may_quit_once_it_has_crossed_the_line() {
     assert!(!is_flagged(36.0, 2376));
     assert!(is_flagged(36.0, 2377), "it quit short of the line");
     assert!(is_flagged(27.0, 2376), "its window was over");
+    let healed = "kind='cut', seats=[3], at_s=2.0, for_s=0.1\nkind='quit', seats=[3], at_s=21.0";
+    let mut race = Fixture::new(healed, &[]);
+    race.crossed = Some(PerSeat::from_fn(|_| Some(Frame(1200))));
+    breaks(race, "yet not removed");
 }
 
 #[test]
