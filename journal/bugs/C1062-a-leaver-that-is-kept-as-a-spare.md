@@ -11,7 +11,7 @@ Since [R271](R271-all-games-load-at-once.md) such a leaver is then taken back an
 The checker still allowed that only if the rest were *fewer* than a quorum.
 
 ## Fix
-A leaver that is out in the last frame may see the race out beside just a quorum. That is looser by that one case. It must still rank below all who stayed, and the result must come within 20 s of its leave.
+A leaver that is out in the last frame may see the race out beside just a quorum. That is looser by that one case, and a review has accepted it. It must still rank below all who stayed, and the result must come within 20 s of its leave.
 
 ## Tests
 The last four cases of `a_leaver_that_is_not_removed_was_needed_to_the_end_and_ranks_below_all_who_stayed` in `crates/lab/src/check/tests.rs`. The first was flagged before, and the other three still are.

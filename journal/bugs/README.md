@@ -29,7 +29,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W18. `replay` confirmed a win for a seat that had crashed at 1 s](W18-replay-confirms-false-finishers.md) | fixed | None |
 | [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed, unless the second launch is still heard after it has been admitted | If the new process dies after the old one has ended, the player has to launch a third |
 | [W20. A player who quit while it was out kept its place, and could win](W20-quit-while-out.md) | fixed | Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum |
-| [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel with slow physics or a hitch, and a fault that lasts | A player who is left alone simulates each frame twice |
+| [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel with slow physics or on a busy machine, and a fault that lasts | A player who is left alone simulates each frame twice |
 | [W25. The votes of removed seats could hide from a seat that it was misled](W25-removed-seats-vouch-for-inputs.md) | fixed | None seen |
 | [W26. A player who was out, and quit in a freeze near the line, kept its place](W26-quit-while-out-in-a-freeze.md) | fixed | The result waits a window for such a quitter, and a seat that dies at the line while it is out is last |
 | [W27. Two inputs for one frame didn't void the race if their signer was out](W27-a-fork-while-suspended.md) | fixed | A new part, in version 6 |
@@ -38,7 +38,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W45. A seat came back with an early clock, and a good line lost inputs](W45-back-with-an-early-clock.md) | fixed | None measured |
 | [W40. A restart could still undo a settled frame](W40-a-restart-undoes-a-settled-frame.md) | fixed | [R22](R22-new-process-may-not-halt.md) is a little wider |
 | [X10. One glitch in a duel left no result](X10-glitch-in-a-duel.md) | fixed | A cheat in a duel can have its rival simulate each frame twice |
-| [W46. One liar kept a quitter's seat](W46-a-liar-keeps-an-absent-seat.md) | fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter that keeps up, and open for a seat that is dead, cut off or far behind | [Version 6](../version-6.md) |
+| [W46. One liar kept a quitter's seat](W46-a-liar-keeps-an-absent-seat.md) | fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter, and open for a seat that is dead or stays cut off | [Version 6](../version-6.md) |
 | [W47. Liars who left together could remove an honest seat](W47-leavers-outvote-the-rest.md) | fixed | [Version 6](../version-6.md) |
 | [W204. In Bevy, a second race ran on the first race's level](W204-bevy-last-level-stays.md) | fixed | Two games that run at once run `RollbackStartup` at each change of turn |
 | [W205. One liar's frame let a quitter keep its place](W205-a-liar-dates-a-quit.md) | fixed | Where too few honest seats report, a quit is dated by the frames that its own peer has decided |
@@ -69,6 +69,9 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W667. A page that drew slowly merged taps into holds](W667-a-slow-page-merges-taps.md) | fixed | None |
 | [W820. Loose claims made memory grow, and the bound on that lost halves of proofs](W820-a-bound-on-memory-loses-half-a-proof.md) | fixed, and never released | One more allocation for each claim |
 | [W901. `replay` of several folders ran past its rulings, to a state that nobody had](W901-replay-ran-past-its-rulings.md) | fixed | `Rulings::run` wants the writer's own file first |
+| [W1000. A hung game that still hands in its controls keeps its seat](W1000-controls-hide-a-hung-game.md) | fixed | None |
+| [W1001. On a busy machine a hung game keeps its seat](W1001-a-hang-is-timed-in-ticks.md) | fixed | None |
+| [W1087. In a repair, the screen went back by seconds](W1087-a-repair-rewinds-the-screen.md) | fixed | One more copy of the state, from such a load on |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
 
@@ -201,6 +204,10 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D824. The record of spikes overwrote any file of its name](D824-spikes-overwrite-a-file.md) | fixed | Beside such a file no spikes are remembered |
 | [D863. Beside a woken game, `join` after a crash is refused, and the seat is out for over 10 s](D863-a-launch-beside-a-woken-game.md) | open | None |
 | [D902. After a split, the duellist who was left alone saved no state](D902-the-last-duellist-drops-its-state.md) | fixed | None |
+| [D1040. A takeover of a data folder failed when another taker's move ended late](D1040-a-move-ends-after-its-door-is-shut.md) | fixed, but for a move that the system holds up for a whole takeover | None |
+| [D1042. A launch that was paused for half a second got past the seat's lock](D1042-a-paused-launch-gets-past-the-lock.md) | fixed | None |
+| [D1082. Feeds that withhold only the result can cost a spectator the result](D1082-feeds-that-withhold-the-result.md) | open | None |
+| [D1086. A player who crashed, and never got back, can't run its own replay](D1086-a-crash-leaves-no-rulings.md) | open | None |
 
 ## The league
 
@@ -254,7 +261,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L223. A player was called after it had left the queue, and then barred](L223-called-after-leaving.md) | fixed | None |
 | [L224. A late result took an uncertainty below 3](L224-an-uncertainty-below-three.md) | fixed | None |
 | [L225. A player who first raced in an upgrade was never found by name](L225-a-player-is-never-found-by-name.md) | fixed | Each copy reads 500 players every 2 s, so a round of a million takes 67 minutes |
-| [L226. The first copy of a result decided who was fined, and three false results shut out the true one](L226-the-first-results-decide.md) | fixed, but for a fourth copy | Each copy with a new signature is verified and filed: up to eight for a race, where one was |
+| [L226. The first copy of a result decided who was fined, and three false results shut out the true one](L226-the-first-results-decide.md) | fixed | Each copy with a new signature is verified and filed: up to eight for a race, where one was |
 | [L234. One stray file stopped every ranked rejoin](L234-a-stray-file-stops-the-rejoin.md) | fixed | None known |
 | [L239. A proxy's page about an outage ended `join`](L239-an-outage-page-ends-join.md) | fixed | With a URL that leads to some other server, `join` waits and says why |
 | [L240. While the standby was down, copies took every connection](L240-copies-take-every-connection.md) | fixed | Two more statements for each new connection |
@@ -268,7 +275,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L273. The documented backup and restore of SQLite failed the second time](L273-backups-fail-the-second-time.md) | fixed | None |
 | [L301. The order of a proof and a result changed a rating](L301-the-order-of-two-papers.md) | fixed | None |
 | [L316. A friend's void gave an early leader the win](L316-a-friends-void.md) | fixed for the win and the gain, and open for a defeat that is forestalled | An honest leader gains nothing from a race that a stranger voids |
-| [L319. A restore unrates an abandoned race for good](L319-a-restore-unrates-a-race.md) | open, and has no fix while a seat is silent | None |
+| [L319. A restore unrates an abandoned race for good](L319-a-restore-unrates-a-race.md) | open, and has no fix if the silent seats and the possible liars make a quorum | None |
 | [L322. The pages of a large league are slow](L322-slow-pages.md) | open |  |
 | [L325. A database can't be named by two hosts, and no load is shed after an outage](L325-two-hosts-and-no-shedding.md) | open |  |
 | [L328. The league matches players across the world](L328-matched-across-the-world.md) | open |  |
@@ -289,6 +296,17 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L880. A clock that was set back was taken for a database that had gone back](L880-a-clock-set-back-was-a-rewind.md) | fixed | A rewind in the very second in which a clock is set back is not noticed by the note |
 | [L881. A hearing that ended just after the proxy had died rated the race by its quitter's record](L881-a-hearing-ends-after-the-proxy-has-died.md) | fixed | In a quiet league such a hearing lasts until the next request |
 | [L882. One copy turned results away, and another rated the race by its quitter's record](L882-one-copy-cut-off.md) | fixed, unless that copy dies before it reaches the database again | An index of the abandoned races |
+| [L1020. A copy's own chore was taken for a player who was turned away](L1020-a-chore-was-a-player.md) | fixed | If a balancer drops the only copy for its `/health`, that is an outage only after 30 s, like any other cut |
+| [L1021. On SQLite, the reading of a long queue kept every batch waiting](L1021-a-long-queue-held-the-only-connection.md) | fixed | One more connection to the file |
+| [L1022. A call that the disk had refused was never saved, and could not give the league its race back](L1022-a-refused-call-was-never-saved.md) | fixed, while the process lives | A few kilobytes of memory for each race on a full disk |
+| [L1023. A clock that was set back kept all who had lately raced out of the queue](L1023-a-clock-set-back-shut-players-out.md) | fixed | One statement for each such key, once |
+| [L1024. A step of the league's clock could hold up hearings, and can hide an outage or make a request good again](L1024-steps-of-the-leagues-clock.md) | fixed for hearings, and otherwise open | After such a step, a race that was called by the fast clock is not rated while a quorum is silent |
+| [L1025. Old copies turned results away during an upgrade, and no outage was noted](L1025-an-upgrade-was-no-outage.md) | fixed | That upgrade is an outage however short it is, so a race that is under way then is not rated while a quorum is silent |
+| [L1026. A copy that started after a failover could neither serve nor end](L1026-a-start-waited-for-a-note.md) | fixed | None |
+| [L1027. Four of the league's checks could fail by chance](L1027-chances-in-the-leagues-checks.md) | fixed | None |
+| [L1028. A gap was taken to end before its copy had the database, so a hearing got too little time back](L1028-a-gap-ended-too-soon.md) | fixed | None |
+| [L1083. One link that could not be read kept the other from a restored league](L1083-a-bad-link-keeps-the-other-back.md) | fixed | On a stuck disk the links take 8 s to give up on, and not 4 |
+| [L1085. In an upgrade, an old copy can drop the mark of a place that is no win](L1085-an-old-copy-drops-a-mark.md) | open | None |
 
 ## No result, or a player is kept out
 
@@ -334,7 +352,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R230. The host's new address ends the race for everyone](R230-the-hosts-new-address-ends-the-race.md) | fixed | A list of the machine's addresses twice a second |
 | [R232. With a stick, an outage of 0.8 s still kept a player out for good](R232-a-stick-and-an-outage-at-40-ms.md) | fixed | Longer runs from a seat with a stick, while it is out |
 | [R233. With a stick, a player who was cut off trails the race to its end](R233-a-stick-never-catches-up.md) | fixed | A link holds up to 90 claims that are not yet checked, and a datagram can set off 6 more checks than its own parts need |
-| [R271. If every game loads for 12 s, all leave](R271-all-games-load-at-once.md) | fixed, but for a hang that begins 3.5 to 11 s before the finish | If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s |
+| [R271. If every game loads for 12 s, all leave](R271-all-games-load-at-once.md) | fixed | If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s |
 | [R272. A leaver ends `no_quorum` in a race that has a result](R272-a-deaf-leaver-waits-a-minute.md) | fixed, unless it stays deaf for over 11 s after the finish | A removed seat can keep the rest lingering for 11 s, as a member could |
 | [R302. A relay's death has its players ranked last](R302-a-relays-death-removes-its-players.md) | fixed wherever there is a second relay, as there is by default | [That of detours](../detours.md#what-it-costs) |
 | [R303. Among three, a restarted seat that loses a link costs the result](R303-a-restart-loses-a-link.md) | fixed, unless the link is cut both ways | None that was measured |
@@ -373,6 +391,9 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R862. A replaced game whose window was left open barred every later `join`](R862-a-replaced-window-keeps-the-folder.md) | fixed | None |
 | [R864. A tab that had its key waited 4 s for a slow disk, and was removed](R864-a-tab-waits-for-its-disk.md) | fixed, for a tab that reloads or comes back from another page | Over plain `http` with a slow disk, it may miss a tab that has taken the seat over and frozen, all within those 10 s |
 | [R904. An honest duel had no result after both games were wrong for a moment](R904-a-duel-waits-for-ever.md) | fixed | None |
+| [R1080. In C#, a failed send made a polite leave a crash](R1080-a-failed-send-makes-a-leave-a-crash.md) | fixed | A player who leaves with a transport that has failed for good waits as [a deaf leaver](R272-a-deaf-leaver-waits-a-minute.md) does |
+| [R1081. A data folder kept no address of a rival whom the roster gave none](R1081-an-address-that-the-roster-lacks.md) | fixed | Such a race has the file `addresses-TAG` though nobody moves |
+| [R1084. Once the league's clock had gone back, a crashed player did not rejoin](R1084-no-rejoin-once-the-leagues-clock-has-gone-back.md) | fixed, unless the player's clock has gone back too | A `join` that rejoins nothing by name looks at the date of every saved call |
 
 ## The checks
 
@@ -397,4 +418,9 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [C841. Three new excuses of the checker were too wide](C841-three-wide-excuses.md) | fixed | None |
 | [C860. A test of the C binding demanded a draw that a pause of its own process spoils](C860-a-draw-by-luck.md) | fixed | None |
 | [C900. The audit blamed the library for inputs that a busy machine had held up](C900-the-audit-blamed-a-busy-machine-on-the-library.md) | fixed | None |
-| [C903. A trace that a power cut had emptied was taken for a broken promise](C903-a-lost-trace-was-a-broken-promise.md) | fixed | Such a seat's early inputs are not compared with what it signed, unless the replays have them |
+| [C903. A trace that a power cut had emptied was taken for a broken promise](C903-a-lost-trace-was-a-broken-promise.md) | fixed for a check with no scenario | Such a seat's early inputs are not compared with what it signed, unless the replays have them |
+| [C1041. A child of one test held the lock of another](C1041-a-child-holds-another-tests-lock.md) | fixed | None |
+| [C1043. Four tests that a hitch could fail](C1043-tests-that-a-hitch-failed.md) | fixed | None |
+| [C1060. `check` let a slow loader be removed](C1060-check-let-a-slow-loader-be-removed.md) | fixed | None in a race |
+| [C1061. `check` flagged a winner who quit while it was cut off](C1061-a-winner-who-quits-in-a-cut.md) | fixed | None |
+| [C1062. `check` flagged a leaver that was kept as a spare](C1062-a-leaver-that-is-kept-as-a-spare.md) | fixed | None |
