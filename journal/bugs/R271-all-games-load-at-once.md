@@ -44,3 +44,5 @@ If too many games hang for good, the race ends with no quorum after a minute, an
 If a game is out at the finish in a hitch, the result may wait until it is back, or for 10 s.
 One that hangs in a standstill within 1.6 s of the line crosses it on inputs that were signed by then or are only dropped, and keeps its place, as one that dies there does ([X12](X-no-fix.md)).
 A peer that falls behind in a hitch is offered a snapshot only once its game is back, a round trip later. A game that hangs in the last 3.5 s is never out, and crosses the line on its last controls.
+A seat that was back from a cut after the finish, in a hitch, was last. The mend for that lets a game keep its place if it hangs in such a cut ([R1005](R1005-back-in-time-with-a-hitch.md)).
+A hung game's seat is now removed, so if it is launched again just after the result it is not told, and waits a minute ([R1007](R1007-a-removed-seat-is-launched-too-late.md)). Seat 6 of `no-quorum-beside-the-result` does, which used to get the result.

@@ -56,6 +56,10 @@ known! {
         "a-death-and-a-date-that-is-set" => ResultFor(&[1]);
     a_dead_seat_among_few_is_last_though_a_liar_calls_it_heard, "known issue W46":
         "a-death-and-a-liar-among-four" => Last(3);
+    a_game_that_hangs_in_a_cut_across_the_finish_is_last, "known issue R1005":
+        "back-long-after-the-finish-with-a-hung-game" => Removes(3);
+    a_removed_seat_that_is_launched_again_after_the_result_is_told, "known issue R1007":
+        "a-removed-seat-is-launched-after-the-result" => OverWithin(40);
     liars_and_a_cut_give_no_second_result, "known issue X1":
         "two-liars-and-a-cut" => OneResult,
         "one-liar-of-three-and-a-cut" => OneResult,

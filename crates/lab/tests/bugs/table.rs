@@ -341,6 +341,18 @@ pub const ROWS: &[Row] = &[
     ),
     row("R271", "a-game-hangs-shortly-before-the-line", &[Removes(3), Last(3)]),
     row("R271", "no-quorum-beside-the-result", &[Removes(6), ResultFor(&[0, 1, 2, 4, 5, 7])]),
+    row("R1005", "back-after-the-finish-in-a-hitch", &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved]),
+    row(
+        "R1005",
+        "back-long-after-the-finish-in-a-hitch",
+        &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved],
+    ),
+    row("R1005", "back-after-the-finish-with-a-hung-game", &[Removes(3), Last(3)]),
+    row(
+        "R1006",
+        "a-glitch-beside-a-leaver-that-is-out",
+        &[ResultFor(&[0, 1]), Last(2), Replays(1)],
+    ),
     row("R272", "a-leaver-goes-deaf-for-a-while", &[OverWithin(20)]),
     row("R48", "restart-beside-a-liar-of-four", &[ToldWho(0), ToldWho(1), ToldWho(3)]).unchecked(),
     row("R48", "two-of-four-restart", &[ToldWho(0), ToldWho(1), ToldWho(2), ToldWho(3)]),
