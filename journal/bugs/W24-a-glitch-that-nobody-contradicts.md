@@ -16,7 +16,7 @@ those is honest, or a [rerun](W15-one-glitch-and-a-liar.md) has come to it again
 A duellist does the same, with its rival taken for a liar, until one of its reruns has lasted for over 45 beats (`Recovery::is_slow`). In `glitch-and-a-liar-in-a-duel` the glitch was in 20 results of 20, and is now in none.
 
 A tester found a gap: the beats of a hitch count too, and `is_slow` never clears. So with 0.5 ms of physics, one hitch of 0.9 s just after a checkpoint let a later glitch into the result, in 3 of 3 (`one-hitch-ends-the-reruns`).
-Now a rerun during which the game is away for over 250 ms is not timed (`policy/diagnosis.rs::is_hitch`), and each rerun is timed by itself. To leave out only the beats of the hitch was built first. That failed in 5 of 5 with 1 ms of physics and a hitch of 3 s,
+Now a rerun during which the game is away once or twice for over 250 ms is not timed (`policy/diagnosis.rs::is_hitch`, [R1008](R1008-a-slow-display-passes-for-hitches.md)), and each rerun is timed by itself. To leave out only the beats of the hitch was built first. That failed in 5 of 5 with 1 ms of physics and a hitch of 3 s,
 since the game then catches up before the rerun goes on. With 0.5 or 1 ms and hitches of 0.9, 3 and 6 s, the glitch is now repaired in 30 of 30, and was in none. A machine that is slow for a while with no such hitch still ends the reruns for good:
 to try again later would stall a duel with slow physics each time.
 
