@@ -9,7 +9,7 @@
 - `switched_postgres` handed results in at once on a server that lacked the last notes. A request that is on its way as the copy finds that out is rightly `stale`, and the case takes no such answer.
 
 ## Fix
-The test locks in the matcher's order. The two send one bare request. On Linux, `bots` keeps its port bound, and the service listens beside it. The case waits until the copy has noted its uptime on the new server.
+The test locks in the matcher's order. The two send one bare request. On Linux, `bots` keeps its port bound, and the service listens beside it. The case signs anew after `stale`, as a client does. It first waited for a note on the new server, which left out the requests just after the switch.
 
 ## What is left
 The service's tests expect no 503, and a copy gives one if its database stalls for 3 s. Stalls of up to 2 s failed none of them.

@@ -38,18 +38,22 @@ async def until(condition, what, patience=90):
         await asyncio.sleep(0.2)
 
 
-async def insist(copy, race, paper):
+async def insist(copy, race, paper, stales: int = 0):
+    """It signs anew after so many `stales`."""
     while (receipt := await copy.hand_in(race, paper)).get("status", 0) in (None, 503):
         await asyncio.sleep(0.2)
+    if stales and receipt.get("status") == 401 and receipt["answer"]["error"] == "stale":
+        await asyncio.sleep(0.2)
+        return await insist(copy, race, paper, stales - 1)
     assert "state" in receipt, receipt
     return receipt
 
 
-async def finished(copy, count):
+async def finished(copy, count, stales: int = 0):
     async def one():
         race = await copy.race(keys(8))
         result = race.start().finish(ORDER)
-        return race, result, await insist(copy, race, result)
+        return race, result, await insist(copy, race, result, stales)
 
     return await asyncio.gather(*(one() for _ in range(count)))
 
@@ -775,15 +779,9 @@ async def switched_postgres(rig):
             return all([await is_healthy(copy) for _ in range(40)])
 
         await until(is_always_healthy, "it keeps connections that only read", 30)
-        later = int(time.time() * 1000) + 1500
-
         # The new server lacks the old one's last notes. A request that is on its way as the copy finds that out is stale.
-        async def has_noted_there():
-            await copy.get("/v1/league")
-            return old.select(f"SELECT 1 FROM league WHERE up_at > {later}")
-
-        await until(has_noted_there, "it does not note that it is up")
-        await finished(copy, 4)
+        # Two of its chores can find that.
+        await finished(copy, 4, stales=2)
 
 
 @case
