@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
+use std::thread::{Builder, JoinHandle};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -176,6 +177,12 @@ fn unsaved_call(data: &DataFolder, race: &str) -> Option<(PathBuf, Signed)> {
 
 pub(crate) fn save_call_again(data: &DataFolder, race: &str) -> Result<(), Error> {
     unsaved_call(data, race).map_or(Ok(()), |(path, call)| write_call(path, &call))
+}
+
+/// The same on a thread of its own, if there is such a call.
+pub(crate) fn begin_to_save_call(data: &DataFolder, race: &str) -> Option<JoinHandle<()>> {
+    let (path, call) = unsaved_call(data, race)?;
+    Builder::new().spawn(move || drop(write_call(path, &call))).ok()
 }
 
 pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Result<Option<Signed>, Error> {

@@ -180,3 +180,23 @@ async fn a_call_that_the_disk_refused_gives_the_league_its_race_back_and_is_save
     let saved: Signed = serde_json::from_slice(&fs::read(path.join("call.json")).unwrap()).unwrap();
     assert_eq!(saved.text, race.call.text);
 }
+
+/// The league takes the connection and never answers, and the player quits.
+#[tokio::test]
+async fn a_call_that_the_disk_refused_is_saved_though_the_league_hangs() {
+    let (field, folder) = (Field::open("--seats 2").await, tempfile::tempdir().unwrap());
+    let (race, path) = (field.race().await, folder.path().join("race"));
+    let data = DataFolder::new(&path);
+    fs::write(&path, "").unwrap();
+    save_call(&data, &race.call).unwrap_err();
+    fs::remove_file(&path).unwrap();
+    put(&path, "result.json", &race.start().finish(order("01")).to_json());
+    let dead = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", dead.local_addr().unwrap());
+    let client = Client::new(http_client(None).unwrap(), &url, field.copies[0].league());
+    tokio::select! {
+        _ = client.hand_in_saved(&race.keys[0], race.id(), &data) => {}
+        _ = dead.accept() => {}
+    }
+    until("the call on the disk", async || path.join("call.json").exists()).await;
+}
