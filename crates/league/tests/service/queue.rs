@@ -454,3 +454,23 @@ async fn a_clock_that_is_set_back_keeps_nobody_out_of_the_queue() {
     let next = tokio::time::timeout(Duration::from_secs(60), field.race_of(&keys)).await;
     assert!(next.is_ok(), "they are shut out for an hour");
 }
+
+#[tokio::test]
+async fn a_clock_that_is_set_back_uses_up_nobodys_patience() {
+    let (field, key) = (Field::open("--seats 8 --patience 3600").await, [fresh_key()]);
+    let step = async {
+        field.until_found("SELECT key FROM tickets").await;
+        let began = field.copies[0].now_ms() - 60_000;
+        field
+            .sql("UPDATE tickets SET since = since + 3600000, held_until = held_until + 3600000")
+            .await;
+        field
+            .until_found(&format!("SELECT key FROM tickets WHERE since < {began} + 3000000"))
+            .await;
+        field.count(&format!("SELECT key FROM tickets WHERE since > {began}")).await
+    };
+    tokio::select! {
+        _ = field.race_of(&key) => panic!("it races alone"),
+        waiting = step => assert_eq!(waiting, 1),
+    }
+}
