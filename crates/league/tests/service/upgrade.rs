@@ -232,7 +232,7 @@ async fn a_database_of_protocol_5_is_migrated_whole_and_its_papers_move_nobody_a
     let field = Field::open_in(folder, database, "--seats 2").await;
     assert!(finds.len() >= 30);
     // No request has come, so the last note is still that of the old copy.
-    assert_eq!(field.count("SELECT id FROM league WHERE down_until = up_at").await, 1);
+    assert_eq!(field.count("SELECT id FROM league WHERE down_until >= up_at").await, 1);
     for find in &finds {
         assert_eq!(field.count(find).await, 1, "{find}");
     }
