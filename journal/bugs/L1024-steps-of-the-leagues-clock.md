@@ -11,7 +11,7 @@
 Notes of uptime, the names of races, the ends of hearings and the sweeping of nonces all go by the wall's clock. A step forward passes for a gap, which gives each hearing its time back, and the step back undid only the note.
 
 ## Fix
-Whoever takes back a note from the future first has each race due no later than one that is called just then. A race under way whose name is over 30 s ahead is taken to have had an outage, since none could be seen to fall in it.
+Whoever takes back a note from the future first has each hearing that began before the new time end no later than that of a race which is called just then. [L1030](L1030-a-slow-clock-cut-hearings-short.md) says why no other. A race under way whose name is over 30 s ahead is taken to have had an outage, since none could be seen to fall in it.
 
 To move the hearings back by the step would be exact, but one that began after the step would then end too soon.
 
@@ -22,7 +22,8 @@ For the request, the league could refuse whatever is older than the newest nonce
 
 ## Tests
 `a_clock_that_was_a_day_ahead_for_a_moment_makes_no_hearing_last_a_day` in `crates/league/tests/service/abandoned.rs`.
-These are expected to fail: `a_request_is_good_once_though_the_clock_is_set_back` in `known_issues.rs` there, and `a_clock_that_is_set_back_hides_no_outage` in `crates/league/src/uptime/tests.rs`.
+`a_clock_that_is_set_back_hides_no_outage` in `crates/league/src/uptime/tests.rs` is expected to fail.
+The repeated request has no test, which would have to step a real clock. One that deleted the nonces showed only L28, and was dropped.
 
 ## Cost
 After such a step, a race that was called by the fast clock is not rated while a quorum is silent.

@@ -36,7 +36,9 @@ type Asked<Q, A> = ((Q, oneshot::Sender<A>), By);
 #[derive(Clone, Copy, PartialEq)]
 pub enum By {
     Player,
-    /// A chore, `/health` or nobody. Its failure turns no player away.
+    /// `/health`. If every copy fails it, a balancer turns the players away.
+    Check,
+    /// A chore or nobody. Its failure turns no player away.
     League,
 }
 
@@ -62,11 +64,15 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
             let mut batch = Vec::new();
             while receiver.recv_many(&mut batch, lane.most).await > 0 {
                 let (began, is_full) = (Instant::now(), batch.len() == lane.most);
-                let has_a_player = batch.iter().any(|it| it.1 == By::Player);
+                let [has_a_player, has_a_check] =
+                    [By::Player, By::Check].map(|by| batch.iter().any(|it| it.1 == by));
                 let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).map(|it| it.0).unzip();
                 let answers = metrics.timed(lane.name, work(database.clone(), questions)).await;
                 if answers.is_none() {
                     database.servers.handle_failure(has_a_player.then_some(began.into_std()));
+                    if has_a_check {
+                        database.servers.handle_failed_check();
+                    }
                 }
                 for (asker, answer) in askers.into_iter().zip(answers.unwrap_or_default()) {
                     let _hung_up = asker.send(answer);

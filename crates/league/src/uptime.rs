@@ -109,22 +109,27 @@ async fn note_after(
     let sql = "UPDATE races SET due = $2 + CASE WHEN due < $1 + $3 THEN due - $1 ELSE $3 END WHERE $1 < $2 AND id IN
         (SELECT id FROM races WHERE state = 'reported' AND due > $1 AND due < $2 + $3 ORDER BY id FOR UPDATE)";
     transaction.run(sql, [gap.start, gap.end, settings.hearing_ms()].map(Into::into)).await?;
-    let noted = write(&mut transaction, &last, times(gap.end)).await?;
+    // If `/health` failed while no copy was up, a balancer may have turned the players away, and no copy would have seen them.
+    let unwell = database.servers.last_failed_check().map(date).filter(|&it| it > last.up_at);
+    let [now, opened, trouble] = times(gap.end);
+    let noted =
+        write(&mut transaction, &last, [now, opened, trouble.max(unwell.unwrap_or(0))]).await?;
     transaction.commit().await.map(|()| noted)
 }
 
-/// The clock has been set back. No race is then due later than one that is called `now`.
-/// One that is named for the future would seem to have begun after every outage, so it may have had one.
+/// The clock has been set back. A hearing that began by `now` then ends no later than that of a race which is called `now`.
+/// One that began later keeps its end, since it may be this clock that is wrong.
+/// A race that is named for the future would seem to have begun after every outage, so it may have had one.
 async fn bring_races_back(database: &Database, now: i64, settings: &Settings) -> Result<()> {
     let (mut connection, end) = (database.connect().await?, Race::end(now, settings.seconds));
     let sql = "UPDATE races SET due = $1 WHERE id IN
-        (SELECT id FROM races WHERE state = 'reported' AND due > $1 ORDER BY id FOR UPDATE)";
-    connection.run(sql, [(end + settings.hearing_ms()).into()]).await?;
-    let sql = "UPDATE races SET due = CASE WHEN state = 'open' AND due > $2 THEN $2 ELSE due END,
-        lost = CASE WHEN lost = $3 THEN $4 ELSE lost END WHERE id IN
-        (SELECT id FROM races WHERE id > $1 AND state IN ('open', 'reported') ORDER BY id FOR UPDATE)";
-    let [end, sound, doubted] = [end, Race::NOT_LOST, Race::MAYBE_LOST].map(Into::into);
-    connection.run(sql, [Race::id_at(now + LONG_GAP_MS).into(), end, sound, doubted]).await
+        (SELECT id FROM races WHERE state = 'reported' AND due > $1 AND since <= $2 AND id <= $3 ORDER BY id FOR UPDATE)";
+    let due = end + settings.hearing_ms();
+    connection.run(sql, [due.into(), now.into(), Race::id_at(now).into()]).await?;
+    let sql = "UPDATE races SET lost = $3 WHERE id IN
+        (SELECT id FROM races WHERE id > $1 AND state IN ('open', 'reported') AND lost = $2 ORDER BY id FOR UPDATE)";
+    let [sound, doubted] = [Race::NOT_LOST, Race::MAYBE_LOST].map(Into::into);
+    connection.run(sql, [Race::id_at(now + LONG_GAP_MS).into(), sound, doubted]).await
 }
 
 /// It may reach the database long after `now`. So only what was read before, in `last`, can be known to be from the future.

@@ -33,7 +33,7 @@ impl Probe {
     pub async fn try_a_paper(&self) -> Result<(), Refusal> {
         let (began, passed) = (Instant::now(), *self.passed());
         if passed.filter(|it| it.elapsed() < GOOD_FOR) <= self.servers.last_trouble() {
-            self.tries.ask_by(By::League, ()).await?;
+            self.tries.ask_by(By::Check, ()).await?;
             *self.passed() = Some(began);
         }
         Ok(())

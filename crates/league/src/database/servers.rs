@@ -21,6 +21,7 @@ struct Seen {
     up_at: i64,
     changed: Option<Instant>,
     failed: Option<Instant>,
+    failed_check: Option<Instant>,
     /// From the first of the latest run of failures that turned players away to its last.
     refused: Option<Range<Instant>>,
     /// How often the hearings that ended in that run are yet to be looked for. The run lasts until then.
@@ -63,6 +64,15 @@ impl Servers {
             let first = run.map_or(began, |it| it.start.min(began));
             (seen.refused, seen.reviews) = (Some(first..now), REVIEWS);
         }
+    }
+
+    /// That batch was for `/health`.
+    pub fn handle_failed_check(&self) {
+        self.lock().failed_check = Some(Instant::now());
+    }
+
+    pub fn last_failed_check(&self) -> Option<Instant> {
+        self.lock().failed_check
     }
 
     /// A time in which this copy turned players away, and other copies may not have known.

@@ -105,7 +105,7 @@ impl Gate {
     /// Spends a nonce, as every signed request must.
     pub async fn try_a_write(&self) -> Result<(), Refusal> {
         let id = skidline_sync::Bytes::of(&skidline_net::fresh_life().0);
-        self.nonces.ask_by(By::League, Nonce { time: unix_ms(), id }).await.map(drop)
+        self.nonces.ask_by(By::Check, Nonce { time: unix_ms(), id }).await.map(drop)
     }
 
     pub fn forget_the_idle(&self) {

@@ -1,6 +1,7 @@
 use serde_json::Value;
 
 use super::*;
+use crate::batch::{Batcher, By, Lane};
 use crate::database::tests::database;
 
 fn settings() -> Settings {
@@ -122,4 +123,53 @@ async fn a_clock_that_is_set_back_hides_no_outage() {
     let last = write(connection, &new, [1_060_000, 900_000, 0]).await.unwrap();
     let back = write(connection, &last, [1_040_000, 1_040_000, 0]).await.unwrap();
     assert!(back.down_until > last.down_until, "known issue L1024: it goes by a quitter's record");
+}
+
+/// How many of two races, one open and one in its hearing, keep their ends when the clock is found to be an hour behind their call.
+async fn ends_kept_of_races_from_the_future() -> usize {
+    let ((database, _folder), then) = (database().await, unix_ms() + 3_600_000);
+    let run = async |sql: String| {
+        database.connect().await.unwrap().select::<Value>(&sql, []).await.unwrap()
+    };
+    let (id, due) = (Race::id_at(then), then + 3_672_000);
+    run(format!("UPDATE league SET up_at = {then}")).await;
+    for state in ["open", "reported"] {
+        let race = format!("'{id}{state}', '', '[]', '{state}', NULL, {then}, {due}, 0, 'null'");
+        run(format!("INSERT INTO races VALUES ({race})")).await;
+    }
+    note(&database, &knocked(), &settings()).await.unwrap();
+    run(format!("SELECT id FROM races WHERE due = {due}")).await.len()
+}
+
+#[tokio::test]
+async fn a_clock_that_is_behind_for_a_moment_cuts_no_race_short() {
+    assert_eq!(ends_kept_of_races_from_the_future().await, 2);
+}
+
+/// The database is just as in the test above, but it is the earlier clock that was wrong.
+#[tokio::test]
+#[should_panic(expected = "known issue L1030")]
+async fn a_race_that_was_called_by_a_fast_clock_is_heard_in_time() {
+    let kept = ends_kept_of_races_from_the_future().await;
+    assert_eq!(kept, 0, "known issue L1030: it waits until that clock's time");
+}
+
+#[tokio::test]
+async fn a_failed_health_check_is_an_outage_only_in_a_gap() {
+    // A note that is a little ahead is another copy's.
+    for (by, ago, is_an_outage) in
+        [(By::League, 4000, false), (By::Check, 4000, true), (By::Check, -20_000, false)]
+    {
+        let ((database, _folder), now) = (database().await, Instant::now());
+        let door = Door(Some(now - Duration::from_secs(25)..now).into());
+        let metrics = crate::metrics::Metrics::new();
+        let lane = Lane { name: "nonces", pace_ms: 0, most: 1 };
+        let fail = async |_, _: Vec<()>| -> Result<Vec<()>> { anyhow::bail!("cut off") };
+        let batches = Batcher::new(lane, &database, &metrics, fail);
+        assert!(batches.ask_by(by, ()).await.is_err());
+        let sql = format!("UPDATE league SET up_at = {}, down_until = 0", date(now) - ago);
+        database.connect().await.unwrap().run(&sql, []).await.unwrap();
+        let noted = note(&database, &door, &settings()).await.unwrap();
+        assert_eq!(noted.down_until > 0, is_an_outage, "{ago}");
+    }
 }

@@ -788,10 +788,9 @@ async fn a_clock_that_was_a_day_ahead_for_a_moment_makes_no_hearing_last_a_day()
     field.sql(&sql).await;
     field.until_found(&format!("SELECT id FROM league WHERE up_at < {tomorrow}")).await;
     let end = field.copies[0].now_ms() + 72_000;
-    for (state, lost, hearing) in [("reported", 0, 3_600_000), ("open", 2, 0)] {
-        let due = format!("due - {hearing} BETWEEN {began} + 72000 AND {end}");
-        let sql =
-            format!("SELECT id FROM races WHERE state = '{state}' AND lost = {lost} AND {due}");
-        assert_eq!(field.count(&sql).await, 1, "{state}");
+    let due = format!("due - 3600000 BETWEEN {began} + 72000 AND {end}");
+    for it in [&format!("state = 'reported' AND lost = 0 AND {due}"), "state = 'open' AND lost = 2"]
+    {
+        assert_eq!(field.count(&format!("SELECT id FROM races WHERE {it}")).await, 1, "{it}");
     }
 }

@@ -244,11 +244,3 @@ async fn a_hearing_is_rated_anew_though_the_copy_that_turned_players_away_dies()
     let placed = field.count("SELECT key FROM placings WHERE place IS NOT NULL").await;
     assert_eq!(placed, 0, "known issue L882: the quitter keeps its win");
 }
-
-/// The request's nonce has been swept, as it is after a minute. The clock is then set back by that minute.
-#[tokio::test]
-#[should_panic(expected = "known issue L1024")]
-async fn a_request_is_good_once_though_the_clock_is_set_back() {
-    let status = sent_again_after("DELETE FROM nonces; UPDATE league SET up_at = up_at + 60000");
-    assert_ne!(status.await, 204, "known issue L1024: it is carried out twice");
-}
