@@ -307,6 +307,11 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L1028. A gap was taken to end before its copy had the database, so a hearing got too little time back](L1028-a-gap-ended-too-soon.md) | fixed | None |
 | [L1083. One link that could not be read kept the other from a restored league](L1083-a-bad-link-keeps-the-other-back.md) | fixed | On a stuck disk the links take 8 s to give up on, and not 4 |
 | [L1085. In an upgrade, an old copy can drop the mark of a place that is no win](L1085-an-old-copy-drops-a-mark.md) | open | None |
+| [L1029. A balancer that heeds `/health` hid a failure of the database](L1029-a-balancer-hid-a-failed-database.md) | fixed | None |
+| [L1030. A clock that was behind for a moment had a race rated that might still be running](L1030-a-slow-clock-cut-hearings-short.md) | fixed, at the price of a delay that is open | That delay |
+| [L1031. After the clock was set back, whoever was in the queue had waited since 1970](L1031-a-clock-set-back-ended-all-patience.md) | fixed | None |
+| [L1032. An old copy ended a hearing just after the upgrade, by what it had read before](L1032-an-old-copy-ended-a-hearing-behind-the-upgrade.md) | fixed, unless the new copy is killed | None beyond L1025's |
+| [L1033. A call that the disk had refused was not saved while the league hung](L1033-a-call-waited-for-a-league-that-hung.md) | fixed | A short-lived thread for each such paper |
 
 ## No result, or a player is kept out
 
@@ -394,6 +399,10 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R1080. In C#, a failed send made a polite leave a crash](R1080-a-failed-send-makes-a-leave-a-crash.md) | fixed | A player who leaves with a transport that has failed for good waits as [a deaf leaver](R272-a-deaf-leaver-waits-a-minute.md) does |
 | [R1081. A data folder kept no address of a rival whom the roster gave none](R1081-an-address-that-the-roster-lacks.md) | fixed | Such a race has the file `addresses-TAG` though nobody moves |
 | [R1084. Once the league's clock had gone back, a crashed player did not rejoin](R1084-no-rejoin-once-the-leagues-clock-has-gone-back.md) | fixed, unless the player's clock has gone back too | A `join` that rejoins nothing by name looks at the date of every saved call |
+| [R1005. A player who is back in time, in a hitch, is last](R1005-back-in-time-with-a-hitch.md) | fixed. A game that hangs for good in a cut can keep its place | What is left, above |
+| [R1006. One leave and one glitch leave three with no result](R1006-a-glitch-beside-a-leaver-that-is-out.md) | fixed | None |
+| [R1007. A removed seat that is launched again after the result is not told](R1007-a-removed-seat-is-launched-too-late.md) | open | None |
+| [R1008. A duellist whose game refreshes once a second loses the result](R1008-a-slow-display-passes-for-hitches.md) | fixed | Three hitches in one slow rerun end a duellist's reruns, as a busy machine does (W24) |
 
 ## The checks
 
