@@ -13,6 +13,7 @@ Any exception was taken to mean that the state could be half stepped. Only those
 
 ## What failed
 At first only a spoiled peer was abandoned. A tester had a socket die for good, and the game dispose of its peer and join again on a new one. `Dispose` then took a minute to leave, and the seat was lost, in 2 of 2.
+Another found that `DisposeInBackground` still began to leave before it abandoned, which lost the seat in 2 of about 35 rejoins. It no longer does. That takes a race between two threads, and has no test.
 
 ## Tests
 `APeerWhoseSendHasFailedLeavesPolitely` and `APeerThatHasThrownAndHasNotLeftMakesWayForTheNext`, in `crates/c/tests/Misuse.cs`.

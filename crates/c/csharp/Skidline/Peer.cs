@@ -117,7 +117,7 @@ namespace Skidline
         /// </summary>
         public void Dispose()
         {
-            End(Ender());
+            End(Ender(IsPolite));
             Thread started;
             lock (callbacks) started = leaver;
             if (started == Thread.CurrentThread) return;
@@ -135,8 +135,9 @@ namespace Skidline
             {
                 if (leaver != null) return leaver;
                 var peer = handle;
-                var free = Ender();
-                var code = Native.skidline_peer_leave(peer);
+                var isPolite = IsPolite;
+                var free = Ender(isPolite);
+                var code = isPolite ? Native.skidline_peer_leave(peer) : Code.Ok;
                 if (code != Code.Broken && code != Code.BadHandle) Native.Check(code);
                 var thread = new Thread(() =>
                 {
@@ -153,8 +154,9 @@ namespace Skidline
         public void Abandon() => End(Native.skidline_peer_abandon);
 
         // A game that has caught an exception, and has not left, may mean to join again in time.
-        Func<ulong, Code> Ender() =>
-            callbacks.IsSpoiled || callbacks.IsTold && !hasLeft ? (Func<ulong, Code>)Native.skidline_peer_abandon : Native.skidline_peer_free;
+        bool IsPolite => !callbacks.IsSpoiled && (hasLeft || !callbacks.IsTold);
+
+        static Func<ulong, Code> Ender(bool isPolite) => isPolite ? (Func<ulong, Code>)Native.skidline_peer_free : Native.skidline_peer_abandon;
 
         // Even with no handle: a transport that waited for the leaver would wait for itself, and so is told Busy.
         void End(Func<ulong, Code> free)
