@@ -11,14 +11,11 @@ A rerun that met a hitch was not timed. That took it that hitches are rare. Unde
 ## What was done
 One or two hitches excuse a slow rerun, and more do not (`Recovery::handle_beat`). They are counted for each rerun, so that a long race does not use them up.
 
-The tester also found that a hitch which ends just before a checkpoint was not counted, though the rerun waits for the game to catch up. It ended the reruns, and let a later glitch into the result beside a liar. A hitch in the 45 beats before a rerun now counts as one in it.
-
 ## What is left
 Such a duel still crawls, and is lost with 3 ms of physics, as in the last release: `Display::period` learns under 1% a refresh.
 
 ## Tests
-The R1008 row of `crates/lab/tests/bugs/table.rs`, which had no result on 4 seeds of 4. `a_slow_rerun_is_excused_by_a_hitch_or_two_in_it_or_just_before` in `crates/sync/src/recovery/tests.rs`.
-No simulated race showed the hitch before a checkpoint, with 1 to 2 ms of physics.
+The R1008 row of `crates/lab/tests/bugs/table.rs`, which had no result on 4 seeds of 4. `a_slow_rerun_is_excused_by_a_hitch_or_two_in_it` in `crates/sync/src/recovery/tests.rs`.
 
 ## Cost
 Three hitches in one slow rerun end a duellist's reruns, as a busy machine does (W24).

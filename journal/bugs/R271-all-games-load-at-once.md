@@ -1,6 +1,6 @@
 # R271. If every game loads for 12 s, all leave
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, unless another seat restarts while the result waits for the hung game. **Found by:** a tester.
 
 ## How it showed
 Every game's thread was busy for the same 12 s in mid-race. All ended `left`, with no result.
@@ -36,6 +36,14 @@ The old race is now a row of this bug, and demands that seat 6 is removed. [R4](
 
 In races of four of about 14 s, with 5 seeds for each of 13 times, a game that hung for good at 6 to 10 s kept its place in 29 of 30, and now in none. Hitches of 6 to 9.5 s that end in time removed nobody.
 
+A tester found a way round: a line that blinks just as the hung game gives up its seat, 11 s into the hang. The node was then a leaver that the rest seemed to need, and asked for a snapshot before anyone had heard of its leave. It kept its place, in 6 real races of 6.
+A leaver whose game has hung can load none, and now asks for none (`a-hung-game-forfeits-in-a-blip`).
+
+## What is left
+Among three or four, a hung game can keep its place if another seat restarts 2 to 4 s after the finish, as it did with no restart in the last release. Among four that was so in 3 of 16 simulated races, with and without the last fix.
+Among three it takes a restart in about the last second before the game gives up its seat. Before the last fix that race had no result. The fix stays, since a blip is far more common. The cause was not traced: **the fix left to try** begins there.
+`a_hung_game_is_last_though_another_seat_restarts_after_the_finish` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+
 ## Tests
 The R271 rows of `crates/lab/tests/bugs/table.rs`. The rig of `a_seat_that_gains_too_little_on_the_race_asks_for_a_snapshot` never ran its game, and now has it answer. The checker took a game that came back after the result for one that had kept its seat by right, and no longer does.
 
@@ -46,3 +54,4 @@ One that hangs in a standstill within 1.6 s of the line crosses it on inputs tha
 A peer that falls behind in a hitch is offered a snapshot only once its game is back, a round trip later. A game that hangs in the last 3.5 s is never out, and crosses the line on its last controls.
 A seat that was back from a cut after the finish, in a hitch, was last. The mend for that lets a game keep its place if it hangs in such a cut ([R1005](R1005-back-in-time-with-a-hitch.md)).
 A hung game's seat is now removed, so if it is launched again just after the result it is not told, and waits a minute ([R1007](R1007-a-removed-seat-is-launched-too-late.md)). Seat 6 of `no-quorum-beside-the-result` does, which used to get the result.
+The result now waits for the hung game's window, and among three a restart in that time loses it ([R842](R842-a-hang-and-a-restart.md)).

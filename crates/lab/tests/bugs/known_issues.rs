@@ -112,6 +112,10 @@ known! {
         "a-death-and-three-clocks-that-jump" => NotFlagged(IS_NOT_REMOVED);
     a_hung_game_and_a_restart_cost_four_no_result, "known issue R842":
         "a-hang-and-a-restart" => NotFlagged(IS_NOT_REMOVED);
+    a_hung_game_and_a_restart_after_the_finish_cost_three_no_result, "known issue R842":
+        "a-hang-and-a-restart-after-the-finish" => ResultFor(&[1]);
+    a_hung_game_is_last_though_another_seat_restarts_after_the_finish, "known issue R271":
+        "a-hung-game-forfeits-beside-a-restart" => Removes(2);
     a_restart_beside_a_liar_of_four_costs_no_result, "known issue R22":
         "restart-beside-a-liar-of-four" => ResultFor(&[0]);
     a_liar_whose_word_a_new_process_cannot_match_costs_no_result, "known issue R22":

@@ -353,6 +353,7 @@ pub const ROWS: &[Row] = &[
         "a-glitch-beside-a-leaver-that-is-out",
         &[ResultFor(&[0, 1]), Last(2), Replays(1)],
     ),
+    row("R271", "a-hung-game-forfeits-in-a-blip", &[Removes(2), Last(2)]),
     row("R1008", "a-duellist-refreshes-once-a-second", &[ResultFor(&[0, 1])]),
     row("R272", "a-leaver-goes-deaf-for-a-while", &[OverWithin(20)]),
     row("R48", "restart-beside-a-liar-of-four", &[ToldWho(0), ToldWho(1), ToldWho(3)]).unchecked(),
