@@ -41,7 +41,7 @@ A leaver whose game has hung can load none, and now asks for none (`a-hung-game-
 
 ## What is left
 Among three or four, a hung game can keep its place if another seat restarts 2 to 4 s after the finish, as it did with no restart in the last release. Among four that was so in 3 of 16 simulated races, with and without the last fix.
-Among three it takes a restart in about the last second before the game gives up its seat. Before the last fix that race had no result. The fix stays, since a blip is far more common. The cause was not traced: **the fix left to try** begins there.
+Among three it takes a restart in about the last second before the game gives up its seat. Before the last fix that race had no result. Now the hung game kept its place, and won, in 4 real races of 5. The fix stays, since a blip is far more common. The cause was not traced: **the fix left to try** begins there.
 `a_hung_game_is_last_though_another_seat_restarts_after_the_finish` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
 
 ## Tests

@@ -8,6 +8,7 @@ One game hung for good, and 7 s later another player crashed and was back in a s
 
 Another tester saw the like among three, in 5 of 5: a game hung 7 s before the finish, and another seat restarted 3 s after it. The last release had its result by then, with the hung game in its place.
 Since the fix for [R271](R271-all-games-load-at-once.md) the result waits 10 s for that game. That race was not traced, and the fix stays: no result is better than a wrong one.
+With that timing it now has a result, in which the hung game mostly keeps its place (R271). In the simulator a restart a second sooner, or a later hang, still leaves none.
 
 ## Cause
 Traced in part. The new process is admitted and resumed, and the race then stops where its marks would have to stand for the next checkpoint. So nothing more was settled.
