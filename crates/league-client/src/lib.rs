@@ -26,5 +26,5 @@ pub use messages::{
 pub use pause::Pause;
 pub use public::{KeptPaper, Leaderboard, PaperKind, Placing, PlayerPage, RacePage, Standing};
 pub use receipts::{CHECK_EVERY, Doubted, Receipts};
-pub use saved::{Paper, save_call, save_link};
+pub use saved::{Paper, save_call, save_call_again, save_link};
 pub use signing::{Credentials, Sealed, Signed, unix_ms};

@@ -175,7 +175,8 @@ fn unsaved_call(data: &DataFolder, race: &str) -> Option<(PathBuf, Signed)> {
     paths.into_iter().find_map(|path| unsaved_calls().get(&path).cloned().map(|it| (path, it)))
 }
 
-pub(crate) fn save_call_again(data: &DataFolder, race: &str) -> Result<(), Error> {
+/// Saves the call to `race`, if the disk has refused it in this process.
+pub fn save_call_again(data: &DataFolder, race: &str) -> Result<(), Error> {
     unsaved_call(data, race).map_or(Ok(()), |(path, call)| write_call(path, &call))
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use skidline_league_client::{Call, Signed, save_call};
+use skidline_league_client::{Call, Signed, save_call, save_call_again};
 use skidline_net::{
     DataFolder, FileError, RosterFile, SeatLock, if_there, is_there, list_folder, read_key,
     read_or_create_key, read_text, unless_stuck, write_durably,
@@ -150,6 +150,10 @@ impl Folder {
 
     /// The race has ended for this seat.
     pub fn close(&self, race: &str) {
+        // The outbox may be waiting for a league that hangs.
+        if let Err(error) = save_call_again(&DataFolder::new(self.path.join(race)), race) {
+            warn!("warning: the league's call {error}");
+        }
         let path = self.path.join(race).join(OVER);
         if let Err(error) = on_disk(move || Ok(fs::write(path, "")?)) {
             warn!("warning: the note that this race is over is not saved: {error}");

@@ -117,3 +117,19 @@ fn the_last_race_is_rejoined_though_either_clock_has_gone_back() {
         assert_eq!(found.unwrap().open::<Call>(&league.public()).unwrap().roster.race(), last);
     }
 }
+
+#[test]
+fn a_call_that_the_disk_has_refused_is_saved_as_its_race_ends() {
+    let (data, league) = (tempfile::tempdir().unwrap(), fresh_key());
+    let folder = open(data.path(), league.public()).unwrap();
+    let keys = [folder.key.public(), fresh_key().public()];
+    let roster = Roster::new("19a", &keys, &[fresh_life(), fresh_life()]).unwrap();
+    let call = Signed::seal(&league, &Call { roster, seconds: 60, entrants: Vec::new() });
+    let its = folder.of("19a").unwrap();
+    fs::create_dir_all(its.join(CALL)).unwrap();
+    save_call(&DataFolder::new(&its), &call).unwrap_err();
+    fs::remove_dir(its.join(CALL)).unwrap();
+    folder.close("19a");
+    let saved: Signed = serde_json::from_slice(&fs::read(its.join(CALL)).unwrap()).unwrap();
+    assert_eq!(saved.text, call.text);
+}
