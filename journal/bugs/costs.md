@@ -49,3 +49,34 @@ The rule is unchanged, so that `sim` goes on saying so. The smoothness gate has 
 
 Two fixes cost much in races that the gate doesn't have. A duel at 180 ms runs at 45 frames a second, where it ran at 59 ([W17](W17-a-duel-is-rushed.md)).
 Among three with 7 ms of physics, a death stalls the other two for 54% of a race of 10 s, where it was 1.4% ([W24](W24-a-glitch-that-nobody-contradicts.md)).
+
+## From version 5 to version 6
+
+All the fixes since the release, together. Each cell is **`5b4cea25` → `c6096849`**. In these races they cost half a megabyte of memory and some allocations, and little else that shows.
+
+**Simulated**, by `cargo run --release -p skidline-bench --bin smooth`: 100 races of each of 22 rows. *Before* is the table that the release's documents had, and was not run again.
+No row's mean lag moved by over 0.04 frames, no median stall by over 0.06 points, and no most upload by over 1.6%. The wait for the result rose most on `hitch`, from 235 to 290 ms at p99.
+
+| scenario | stall %, median | stall %, p99 | mean lag, frames | most upload, kbit/s |
+|---|---|---|---|---|
+| `metro` | 0.03 → 0.03 | 0.06 → 0.06 | 6.12 → 6.12 | 311 → 311 |
+| `jitter` | 0.08 → 0.08 | 0.17 → 0.14 | 14.06 → 14.06 | 582 → 587 |
+| `world` | 0.06 → 0.06 | 0.11 → 0.11 | 12.17 → 12.16 | 470 → 468 |
+| `wifi` | 0.75 → 0.75 | 2.09 → 2.12 | 7.48 → 7.50 | 331 → 330 |
+| `home` | 0.53 → 0.57 | 1.71 → 1.73 | 7.02 → 7.06 | 361 → 365 |
+| `dropout` | 0.59 → 0.57 | 0.71 → 0.71 | 12.66 → 12.67 | 502 → 504 |
+
+**Results**, by `skidline search --races 600 --seed 1`, for which both programs draw the same races: 492 → 493 finished, 30 → 30 were void, and 78 → 77 had no quorum.
+The search itself took 886 → 978 s of CPU, once each on a loaded machine. That counts the checkers, which have grown.
+
+**Real processes**, by `skidline race scenarios/metro.toml --set seconds=20 --races 50 --floor`, built with `--profile dist` and run alternately on 32 AMD EPYC cores. These are all three pairs.
+The host was busy in the first two, and `race` said so. The runs differ by far more than the versions do, so a change of a few percent in CPU would not show.
+
+| pair | % of a core | times the floor | resident MB | upload kbit/s, median |
+|---|---|---|---|---|
+| 1, very busy for the release | 3.48 → 3.12 | 5.64 → 4.62 | 12.9 → 12.7 | 404 → 334 |
+| 2, busy | 3.18 → 2.99 | 4.33 → 4.43 | 12.1 → 12.7 | 334 → 333 |
+| 3 | 2.44 → 2.43 | 4.82 → 5.00 | 12.1 → 12.7 | 334 → 333 |
+
+[W820](W820-a-bound-on-memory-loses-half-a-proof.md) has the allocations: 4% more on `metro`, and 13% with a stick.
+None of these races goes over QUIC, where [the changelog](../../CHANGELOG.md) gives 60 to 120 kbit/s more on far links. Twelve seats, large states and races per machine were not measured again.
