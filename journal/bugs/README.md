@@ -357,7 +357,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R230. The host's new address ends the race for everyone](R230-the-hosts-new-address-ends-the-race.md) | fixed | A list of the machine's addresses twice a second |
 | [R232. With a stick, an outage of 0.8 s still kept a player out for good](R232-a-stick-and-an-outage-at-40-ms.md) | fixed | Longer runs from a seat with a stick, while it is out |
 | [R233. With a stick, a player who was cut off trails the race to its end](R233-a-stick-never-catches-up.md) | fixed | A link holds up to 90 claims that are not yet checked, and a datagram can set off 6 more checks than its own parts need |
-| [R271. If every game loads for 12 s, all leave](R271-all-games-load-at-once.md) | fixed | If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s |
+| [R271. If every game loads for 12 s, all leave](R271-all-games-load-at-once.md) | fixed, unless a second fault comes at the finish | If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s |
 | [R272. A leaver ends `no_quorum` in a race that has a result](R272-a-deaf-leaver-waits-a-minute.md) | fixed, unless it stays deaf for over 11 s after the finish | A removed seat can keep the rest lingering for 11 s, as a member could |
 | [R302. A relay's death has its players ranked last](R302-a-relays-death-removes-its-players.md) | fixed wherever there is a second relay, as there is by default | [That of detours](../detours.md#what-it-costs) |
 | [R303. Among three, a restarted seat that loses a link costs the result](R303-a-restart-loses-a-link.md) | fixed, unless the link is cut both ways | None that was measured |
@@ -399,7 +399,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R1080. In C#, a failed send made a polite leave a crash](R1080-a-failed-send-makes-a-leave-a-crash.md) | fixed | A player who leaves with a transport that has failed for good waits as [a deaf leaver](R272-a-deaf-leaver-waits-a-minute.md) does |
 | [R1081. A data folder kept no address of a rival whom the roster gave none](R1081-an-address-that-the-roster-lacks.md) | fixed | Such a race has the file `addresses-TAG` though nobody moves |
 | [R1084. Once the league's clock had gone back, a crashed player did not rejoin](R1084-no-rejoin-once-the-leagues-clock-has-gone-back.md) | fixed, unless the player's clock has gone back too | A `join` that rejoins nothing by name looks at the date of every saved call |
-| [R1005. A player who is back in time, in a hitch, is last](R1005-back-in-time-with-a-hitch.md) | fixed. A game that hangs for good in a cut can keep its place | What is left, above |
+| [R1005. A player who is back in time, in a hitch, is last](R1005-back-in-time-with-a-hitch.md) | fixed. A game that has hung for good can keep its place if it is cut off across the finish | What is left, above |
 | [R1006. One leave and one glitch leave three with no result](R1006-a-glitch-beside-a-leaver-that-is-out.md) | fixed | None |
 | [R1007. A removed seat that is launched again after the result is not told](R1007-a-removed-seat-is-launched-too-late.md) | open | None |
 | [R1008. A duellist whose game refreshes once a second loses the result](R1008-a-slow-display-passes-for-hitches.md) | fixed | Three hitches in one slow rerun end a duellist's reruns, as a busy machine does (W24) |

@@ -116,6 +116,10 @@ known! {
         "a-hang-and-a-restart-after-the-finish" => ResultFor(&[1]);
     a_hung_game_is_last_though_another_seat_restarts_after_the_finish, "known issue R271":
         "a-hung-game-forfeits-beside-a-restart" => Removes(2);
+    a_hung_game_is_last_though_a_rival_has_a_hitch_at_the_line, "known issue R271":
+        "a-hung-game-and-a-rivals-hitch" => Removes(2);
+    a_hung_game_is_last_though_its_line_is_cut_for_a_little_at_the_finish, "known issue R1005":
+        "a-hung-game-and-a-short-cut-at-the-line" => Removes(2);
     a_restart_beside_a_liar_of_four_costs_no_result, "known issue R22":
         "restart-beside-a-liar-of-four" => ResultFor(&[0]);
     a_liar_whose_word_a_new_process_cannot_match_costs_no_result, "known issue R22":
