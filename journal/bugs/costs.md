@@ -79,4 +79,5 @@ The host was busy in the first two, and `race` said so. The runs differ by far m
 | 3 | 2.44 → 2.43 | 4.82 → 5.00 | 12.1 → 12.7 | 334 → 333 |
 
 [W820](W820-a-bound-on-memory-loses-half-a-proof.md) has the allocations: 4% more on `metro`, and 13% with a stick.
-None of these races goes over QUIC, where [the changelog](../../CHANGELOG.md) gives 60 to 120 kbit/s more on far links. The population of 800 races, the comparison with GGRS, twelve seats, large states and races per machine were not measured again.
+None of these races goes over QUIC, where [the changelog](../../CHANGELOG.md) gives 60 to 120 kbit/s more on far links. [The comparison with GGRS](../../docs/versus.md) was written again on `c6096849`, by its own command. GGRS itself moved on `home`, with a panic in 18 → 22 races; why was not looked into.
+The population of 800 races, twelve seats, large states and races per machine were not measured again.
