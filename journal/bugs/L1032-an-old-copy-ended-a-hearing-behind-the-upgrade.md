@@ -17,6 +17,7 @@ Stopping the old copies before the first new one starts avoids it, and the steps
 
 ## Tests
 `an_upgrade_is_an_outage_whose_hearings_are_reviewed` in `crates/league/src/database/tests.rs`. `an_upgrade_that_is_cut_short_is_reviewed_from_its_beginning` there is expected to fail.
+`paused_start` in `tools/league/cases.py` held a table that a start now reads before it takes the lock on the migrations, so its paused copy held nothing. A tester found that. It now has the copy wait for that lock itself.
 
 ## Cost
 None beyond L1025's.

@@ -14,6 +14,7 @@ import ssl
 import subprocess
 import sys
 import time
+import zlib
 from collections import Counter
 from contextlib import closing, suppress
 
@@ -743,11 +744,12 @@ async def paused_start(rig):
     paused = await rig.copy("--database", pg.url())
     paused.kill()
     await until(lambda: not pg.select("SELECT pid FROM pg_locks WHERE locktype = 'advisory'"), "it holds a lock")
-    # It takes the lock on the migrations, and then waits for this one.
+    # This is sqlx's lock on the migrations. The copy waits for it, and is given it once it has been paused.
     with closing(psycopg2.connect(pg.url())) as holder:
-        holder.cursor().execute("LOCK TABLE _sqlx_migrations")
+        holder.cursor().execute("SELECT pg_advisory_lock(%s)", [0x3D32AD9E * zlib.crc32(b"postgres")])
         paused.spawn()
-        await until(lambda: pg.select("SELECT pid FROM pg_locks WHERE NOT granted"), "it does not wait")
+        waiting = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+        await until(lambda: pg.select(waiting), "it does not wait")
         paused.process.send_signal(signal.SIGSTOP)
     other = Copy(rig, paused.data, "--database", pg.url())
     other.spawn()
