@@ -12,7 +12,7 @@ A rerun that met a hitch was not timed. That took it that hitches are rare. Unde
 One or two hitches excuse a slow rerun, and more do not (`Recovery::handle_beat`). They are counted for each rerun, so that a long race does not use them up.
 
 ## What is left
-Such a duel still crawls, and is lost with 3 ms of physics, as in the last release: `Display::period` learns under 1% a refresh.
+Such a duel still crawls, and is lost with 2 ms of physics, as in the last release: `Display::period` learns under 1% a refresh.
 
 ## Tests
 The R1008 row of `crates/lab/tests/bugs/table.rs`, which had no result on 4 seeds of 4. `a_slow_rerun_is_excused_by_a_hitch_or_two_in_it` in `crates/sync/src/recovery/tests.rs`.

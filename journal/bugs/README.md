@@ -309,7 +309,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L1085. In an upgrade, an old copy can drop the mark of a place that is no win](L1085-an-old-copy-drops-a-mark.md) | open | None |
 | [L1029. A balancer that heeds `/health` hid a failure of the database](L1029-a-balancer-hid-a-failed-database.md) | fixed | None |
 | [L1030. A clock that was behind for a moment had a race rated that might still be running](L1030-a-slow-clock-cut-hearings-short.md) | fixed, at the price of a delay that is open | That delay |
-| [L1031. After the clock was set back, whoever was in the queue had waited since 1970](L1031-a-clock-set-back-ended-all-patience.md) | fixed | None |
+| [L1031. After the clock was set back, whoever was in the queue had waited since 1970](L1031-a-clock-set-back-ended-all-patience.md) | fixed, unless the clock then steps forward again | None |
 | [L1032. An old copy ended a hearing just after the upgrade, by what it had read before](L1032-an-old-copy-ended-a-hearing-behind-the-upgrade.md) | fixed, unless the new copy is killed | None beyond L1025's |
 | [L1033. A call that the disk had refused was not saved while the league hung](L1033-a-call-waited-for-a-league-that-hung.md) | fixed | A short-lived thread for each such paper |
 
