@@ -53,7 +53,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 ## Records of what was measured or attacked
 
 [unreleased](unreleased.md) names work that is only in the history. [version-6](version-6.md), [when-a-leaver-may-go](when-a-leaver-may-go.md), [one-more-word](one-more-word.md), [detours](detours.md) and [sticks](sticks.md) are behind version 6's fixes.
-The promises were checked [on efde7019](promises-on-efde7019.md), [on 8093685b](promises-on-8093685b.md), [on 5b4cea25](promises-on-5b4cea25.md), and [before that](promises-past-runs.md).
+The promises were checked [on 9ac88b22](promises-on-9ac88b22.md), [on efde7019](promises-on-efde7019.md), [on 8093685b](promises-on-8093685b.md), [on 5b4cea25](promises-on-5b4cea25.md), and [before that](promises-past-runs.md).
 
 [attacks-on-version-5](attacks-on-version-5.md), [second-reading-of-version-5](second-reading-of-version-5.md) and [promises-on-version-5](promises-on-version-5.md) are checks of that version by those who wrote none of it.
 [bugs](bugs/README.md) has every known bug, fixed or open. [last-searches](last-searches.md) is what the long searches found before those fixes. [attacks-on-the-argument](attacks-on-the-argument.md), [attacks-on-the-services](attacks-on-the-services.md), [audit](audit.md) and [mutants](mutants.md) are the work of

@@ -72,6 +72,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W1000. A hung game that still hands in its controls keeps its seat](W1000-controls-hide-a-hung-game.md) | fixed | None |
 | [W1001. On a busy machine a hung game keeps its seat](W1001-a-hang-is-timed-in-ticks.md) | fixed | None |
 | [W1087. In a repair, the screen went back by seconds](W1087-a-repair-rewinds-the-screen.md) | fixed | One more copy of the state, from such a load on |
+| [W1092. A duel ran on for over 5 s with no certificate, once its rival had quit](W1092-a-duel-runs-on-once-its-rival-has-quit.md) | open | None |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
 
@@ -208,6 +209,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D1042. A launch that was paused for half a second got past the seat's lock](D1042-a-paused-launch-gets-past-the-lock.md) | fixed | None |
 | [D1082. Feeds that withhold only the result can cost a spectator the result](D1082-feeds-that-withhold-the-result.md) | open | None |
 | [D1086. A player who crashed, and never got back, can't run its own replay](D1086-a-crash-leaves-no-rulings.md) | open | None |
+| [D1090. After a glitch at the finish, only the wrong state may be saved](D1090-one-state-of-a-glitch-at-the-finish.md) | open | None |
 
 ## The league
 
@@ -312,6 +314,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L1031. After the clock was set back, whoever was in the queue had waited since 1970](L1031-a-clock-set-back-ended-all-patience.md) | fixed, unless the clock then steps forward again | None |
 | [L1032. An old copy ended a hearing just after the upgrade, by what it had read before](L1032-an-old-copy-ended-a-hearing-behind-the-upgrade.md) | fixed, unless the new copy is killed | None beyond L1025's |
 | [L1033. A call that the disk had refused was not saved while the league hung](L1033-a-call-waited-for-a-league-that-hung.md) | fixed | A short-lived thread for each such paper |
+| [L1091. The first `/health` after PgBouncer has restarted is 503](L1091-one-503-after-pgbouncer-restarts.md) | open | None |
 
 ## No result, or a player is kept out
 

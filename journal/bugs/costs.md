@@ -80,4 +80,5 @@ The host was busy in the first two, and `race` said so. The runs differ by far m
 
 [W820](W820-a-bound-on-memory-loses-half-a-proof.md) has the allocations: 4% more on `metro`, and 13% with a stick.
 None of these races goes over QUIC, where [the changelog](../../CHANGELOG.md) gives 60 to 120 kbit/s more on far links. [The comparison with GGRS](../../docs/versus.md) was written again on `c6096849`, by its own command. GGRS itself moved on `home`, with a panic in 18 → 22 races; why was not looked into.
-The population of 800 races, twelve seats, large states and races per machine were not measured again.
+`skidline population`, on `9ac88b22`: 4 → 4 of 800 races had no result, with a mean lag of 7.89 → 7.89 frames, a stall of 0.48 → 0.47%, and 8.70 → 8.21 inputs lost by each.
+Twelve seats, large states and races per machine were not measured again.
