@@ -9,6 +9,6 @@ lints() {
 # The limits are a little over what these races gave. Lower one when its figure improves.
 population() {
     "$skidline" population --races 200 --seed 1 \
-        --at-most wired.lag=7.3 --at-most wired.lag_p99=13.1 --at-most wired.stall_p99=1.8 --at-most wired.frozen=7.5 \
-        --at-most everyone.lag=8.1 --at-most everyone.stall=0.58 --at-most everyone.frozen=14 --at-most everyone.lost_inputs=9.5
+        --at-most wired.lag=7.3 --at-most wired.lag_p99=13.1 --at-most wired.stall_p99=1.15 --at-most wired.frozen=2.5 \
+        --at-most everyone.lag=8.1 --at-most everyone.stall=0.45 --at-most everyone.frozen=9 --at-most everyone.lost_inputs=9.5
 }

@@ -8,11 +8,12 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | about | page | the decision |
 |---|---|---|
 | **Inputs** | [signatures](signatures.md) | Sign a run of inputs when they change, and reveal a hash chain while they don't. |
-| | [verdicts](verdicts.md) | A late input is dropped only if every other racer signs that it lacked it. |
-| | [holders](holders.md), [drops](drops.md) | To be built: a frame is released on the holders of its cells, poor lines stay off the jury, and one juror can be outvoted. |
+| | [verdicts](verdicts.md) | A late input is dropped only on its jurors' signatures that they lacked it. |
+| | [holders](holders.md), [drops](drops.md), [eager](eager.md) | A frame is released on the holders of its cells, poor lines stay off the jury, and one juror can be outvoted. Friends can have frames shown as they are decided. |
 | | [roll](roll.md) | Who races is worked out from those signatures, and not voted on. |
 | | [budgets](budgets.md) | A seat is charged what a quorum has each waited for it. |
 | | [poor-lines](poor-lines.md) | A poor line pays in lag of its own. |
+| | [full-lines](full-lines.md) | A player races on behind a household's upload, and one outage costs no lag. |
 | | [probation](probation.md) | Across the world a seat that keeps dropping out must sign early. |
 | | [forks](forks.md) | Two histories are searched for the first frame that differs. Work and uplink are bounded for each seat. |
 | **The log** | [agreement](agreement.md) | Our own Tendermint, and not a library's. |
@@ -22,28 +23,53 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [leaving](leaving.md) | A leaver stays a member until the rest can spare it. |
 | | [fixed-places](fixed-places.md) | Teams are signed at the start, and a finisher's place when it leaves. |
 | | [fair-standings](fair-standings.md) | Each checkpoint vote says whether a race may be rated by it, and a duel stops without such votes. |
+| | [restarts-in-turn](restarts-in-turn.md) | After a split vote the smaller side goes over at once, so admissions don't pile up. |
 | | [will](will.md) | A restart does not remember its votes, even in memory. |
 | | [two-results](two-results.md) | Which keys two results may name. |
 | **Smoothness** | [pacing](pacing.md) | How eight clocks keep in step. |
 | | [button-through-a-stall](button-through-a-stall.md) | Inputs are signed on through a stall. |
-| | [cushion](cushion.md), [rare waits](rare-waits.md), [display](display.md) | When to show a frame, and how to on a real display. |
+| | [cushion](cushion.md), [rare waits](rare-waits.md), [quicker verdicts](quicker-verdicts.md), [display](display.md) | When to show a frame, and how to on a real display. |
 | | [redundancy](redundancy.md), [queues](queues.md), [scheduler](scheduler.md) | Second copies and relays, and what goes when a line is full. |
-| **Cost** | [upload](upload.md), [packing](packing.md), [cpu](cpu.md), [density](density.md) | What a player pays, and what was saved. |
+| **Cost** | [upload](upload.md), [packing](packing.md), [cpu](cpu.md), [wake-ups and bytes](wake-ups-and-bytes.md), [deleted rules](deleted-rules.md), [density](density.md), [cold peers](cold-peers.md), [relay logins](relay-logins.md), [a tab's upload](tab-upload.md) | What a player pays, and what was saved. |
 | **For a studio** | [api](api.md), [own-game](own-game.md), [engines](engines.md) | The interface, its errors, and Bevy, C and C#. |
+<<<<<<< HEAD
 | | [nat](nat.md), [ports](ports.md), [disks](disks.md), [seat-lock](seat-lock.md) | Home routers, Windows and ARM, no disk on a race's threads, and one process in a seat. |
 | | [papers](papers.md) | A read error is never absence, and a paper that the disk has not taken is still handed in. |
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+| | [nat](nat.md), [ports](ports.md), [disks](disks.md), [seat-lock](seat-lock.md) | Home routers, Windows and ARM, no disk on a race's threads, and one process in a seat. |
+=======
+| | [own-races](own-races.md) | A `Player` traces by wrapping its game, and the workbench races any game as real processes. |
+| | [desyncs](desyncs.md) | Keep a budget of states between checkpoints, so that a folder shows the first wrong frame. |
+| | [responsive](responsive.md) | A preset with no input delay, and effects that are matched by number and not by frame. |
+| | [nat](nat.md), [lost-paths](lost-paths.md), [ports](ports.md), [disks](disks.md), [seat-lock](seat-lock.md) | Home routers, two aborts in QUIC, Windows and ARM, no disk on a race's threads, and one process in a seat. |
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 | | [replays](replays.md), [window](window.md) | Replays, the report and the game's window. |
-| | [encryption](encryption.md), [ice](ice.md) | A cipher whose nonce follows from the datagram, and the design of a transport that costs what plain UDP does. |
+| | [encryption](encryption.md), [ice](ice.md), [transports](transports.md) | A cipher whose nonce follows from the datagram, and a transport that costs what plain UDP does. |
+| | [party](party.md) | Every seat signs the call and shows its share of the seed in one step. No promise rests on who hosts. |
+| | [one-cup](one-cup.md) | Members pass on the proof of each race, and all choose between two by who is present. |
+| | [member](member.md) | A player's part in a league is one polled library. A leaver moves to another thread only if its game says that it may. |
+| | [interfaces](interfaces.md) | C and C# cost little more than Rust. Bevy costs about 0.44 µs an entity and frame. |
 | | [webrtc](webrtc.md), [page](page.md) | Data channels with an introducer that can't speak for anyone, and a seat on a page's one thread. |
 | | [watching](watching.md) | Spectators get what the racers signed, in the time for which an uplink is idle. |
 | **Ranked play** | [ranked](ranked.md) | Draws, teams, one identity for a result, a record of a race that broke off, and hiding an address. |
 | | [league](league.md) | The league keeps everything in one database, so any copy may die. |
+| | [deploying](deploying.md) | Debian's programs run a whole league, with three databases, and two guards against a promotion that loses data. |
+| | [near-races](near-races.md), [league-at-scale](league-at-scale.md) | Players time the league's relays, and each copy matches its own players first. |
+| | [league-at-its-peak](league-at-its-peak.md) | Results, checks and summaries ride on the next entry, and a ticket is shared only once its own copy has passed it over. |
+| | [checks-in-a-race](checks-in-a-race.md) | A player checks its receipts every 30 s in a race too, at the price of the aim for requests. |
+| | [lean-tables](lean-tables.md) | A race is three packed rows, a ticket is written only if it waits, and no batch waits for a lock. |
 | | [ratings](ratings.md), [receipts](receipts.md) | A race is one run and not seven duels, and a receipt names a commit so that one short request checks them all. |
 | | [the-last-seat](the-last-seat.md), [hearings](hearings.md) | A log counts until it leaves one seat alone, and silence only while requests reach the league. |
 | | [abandoned-races](abandoned-races.md) | An abandoned race is rated as it last stood. Whoever likely quit was fined, until that hit the innocent too often. |
 | **The code** | [structure](structure.md) | One owner for each piece of state. |
 | | [builds](builds.md) | A quick profile and gate, and the protocol as a crate. |
+| | [size](size.md) | The core stays at 26,000 lines, since next to none are dead or doubled. |
+| | [specification](specification.md) | The wire, the rules and the argument have a page each, and policy is beside its code. |
+| | [switches](switches.md) | What weaker finality and a fitted delay gain, and why they are not the library's default. |
 | | [big-repairs](big-repairs.md) | A big state is played again first, and fetched if that is wrong too. |
+| | [big-states](big-states.md) | A rejoin gets what fast lines can spare, found with no queue. |
+| | [returns](returns.md) | A poor line loses more inputs so that others stall less. Why returns got slower, and a patch that mends part of it. |
+| | [lost-quorum](lost-quorum.md) | After the window a player may leave at once or finish unranked with those in touch, and to the rest has crashed. |
 | | [frozen](frozen.md), [twelve](twelve.md) | Old versions are read by a crate that uses no other. Twelve seats, on a wire with room for sixteen. |
 | **Checking** | [simulator](simulator.md), [processes](processes.md) | One network model, for a virtual clock and for real processes. |
 | | [population](population.md) | Designs are compared on races as players really have them. |
@@ -52,12 +78,35 @@ the design moves on, so its figures are those of the commits that it names. [doc
 
 ## Records of what was measured or attacked
 
+<<<<<<< HEAD
 [unreleased](unreleased.md) names work that is only in the history. [version-6](version-6.md), [when-a-leaver-may-go](when-a-leaver-may-go.md), [one-more-word](one-more-word.md), [detours](detours.md) and [sticks](sticks.md) are behind version 6's fixes.
 The promises were checked [on 9ac88b22](promises-on-9ac88b22.md), [on efde7019](promises-on-efde7019.md), [on 8093685b](promises-on-8093685b.md), [on 5b4cea25](promises-on-5b4cea25.md), and [before that](promises-past-runs.md).
 
 [attacks-on-version-5](attacks-on-version-5.md), [second-reading-of-version-5](second-reading-of-version-5.md) and [promises-on-version-5](promises-on-version-5.md) are checks of that version by those who wrote none of it.
 [bugs](bugs/README.md) has every known bug, fixed or open. [last-searches](last-searches.md) is what the long searches found before those fixes. [attacks-on-the-argument](attacks-on-the-argument.md), [attacks-on-the-services](attacks-on-the-services.md), [audit](audit.md) and [mutants](mutants.md) are the work of
 people or tools that had no part in the design. [separate-machines](separate-machines.md), [ggrs](ggrs.md) and [baseline](baseline.md) are comparisons.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+[attacks-on-version-5](attacks-on-version-5.md), [second-reading-of-version-5](second-reading-of-version-5.md) and [promises-on-version-5](promises-on-version-5.md) are checks of that version by those who wrote none of it.
+[bugs](bugs/README.md) has every known bug, fixed or open. [last-searches](last-searches.md) is what the long searches found before those fixes. [attacks-on-the-argument](attacks-on-the-argument.md), [attacks-on-the-services](attacks-on-the-services.md), [audit](audit.md) and [mutants](mutants.md) are the work of
+people or tools that had no part in the design. [separate-machines](separate-machines.md), [ggrs](ggrs.md) and [baseline](baseline.md) are comparisons.
+=======
+| page | what it has |
+|---|---|
+| [bugs](bugs/README.md) | Every known bug, fixed or open. |
+| [last-searches](last-searches.md) | What the long searches found before those fixes. |
+| [attacks-on-the-argument](attacks-on-the-argument.md), [attacks-on-the-services](attacks-on-the-services.md) | Attacks on the protocol's argument, and on what stands round a race. |
+| [audit](audit.md), [mutants](mutants.md) | A second checker, and what the tests catch. |
+| [attacks-on-version-5](attacks-on-version-5.md), [second-reading-of-version-5](second-reading-of-version-5.md) | Attacks on that version, and a reading of its changes. |
+| [second-reading-of-the-audit](second-reading-of-the-audit.md) | The audit on a loaded machine, and attacks on the time-out and the cup. |
+| [attacks-on-holders](attacks-on-holders.md) | The same for holders and drops. |
+| [attacks-on-kept-frames-and-queues](attacks-on-kept-frames-and-queues.md) | The same for what a strike keeps, lost prevotes and the longer extra delay. |
+| [promises-on-earlier-versions](promises-on-earlier-versions.md), [promises-on-version-5](promises-on-version-5.md), [promises-with-holders](promises-with-holders.md), [promises-after-the-last-mends](promises-after-the-last-mends.md) | Real processes under faults, held to each promise. |
+| [promises-on-every-transport](promises-on-every-transport.md), [promises-past-verdicts](promises-past-verdicts.md) | The same among 2 to 12, over iroh, ICE and TURN too, and the verdicts from before that. |
+| [promises-with-the-new-time-out](promises-with-the-new-time-out.md) | The same on an overloaded machine, after the mends of the time-out and the cup. |
+| [promises-of-the-league](promises-of-the-league.md) | The same for the league, its upgrade and its stack. |
+| [separate-machines](separate-machines.md), [ggrs](ggrs.md), [baseline](baseline.md) | Comparisons. |
+| [final-figures](final-figures.md) | The simulated figures on a fresh seed, beside version 4 and GGRS. |
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 ## Decisions that were replaced
 
@@ -68,4 +117,4 @@ people or tools that had no part in the design. [separate-machines](separate-mac
 | [attacks](attacks.md), [liars](liars.md), [fault-search](fault-search.md) | Attacks on the first design, and its court. The lab's liars and search are still in use. | [roll](roll.md) |
 | [undone-frames](undone-frames.md) | A screen showed unconfirmed frames until the jurors' answers were overdue. | [W4](bugs/W4-settled-frames-undone.md) |
 | [giving-up](giving-up.md) | Peers resigned, and gave up a hopeless race together. | [W2](bugs/W2-ranked-last-for-giving-up.md) |
-| [attacks-on-the-roll](attacks-on-the-roll.md) | Thirty-one attacks, mended one at a time. | [the argument](../docs/protocol.md#14-the-argument) |
+| [attacks-on-the-roll](attacks-on-the-roll.md) | Thirty-one attacks, mended one at a time. | [the argument](../docs/argument.md) |

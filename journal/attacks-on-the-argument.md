@@ -1,6 +1,6 @@
 # Attacks on the argument
 
-A reader who had written none of it went through [the argument](../docs/protocol.md#14-the-argument) step by step, and then through the code, looking for
+A reader who had written none of it went through [the argument](../docs/argument.md) step by step, and then through the code, looking for
 an assumption that the code doesn't keep. No step of the agreement's own reasoning broke. Seven things did, all where the argument says "it is passed on", "all come
 to hold it" or "nobody gives up", and the code has an exception. The searches and the model check had missed them all: the first needs liars that time four messages to
 within 90 ms, and the rest lie in code that the model leaves out.

@@ -25,8 +25,8 @@ That comes out of the 10 s in which the seat can rejoin. The test makes the same
 
 **4. Any beat without a quorum restarted the lobby's wait** for "the players agreed on nothing". A gap of under 1 s is not reported as an absence, so it only put the warning off. Now only one that the game is told of does: 0 of 20.
 
-**Older, and open.** In `a-sleeper-that-quits-denies-the-result` two of three sleep for nearly a minute, and the later one quits as it wakes. It stays in touch, but its removal is never recorded, and the other two have no result.
-The checker excuses that. It turns on timing: `96d1da74` finishes 32 of 48 and version 5 none, but with a sleep of 60 s they finish 0 and 5 of 10. The cause was not traced.
+**Older, and since mended.** In `a-sleeper-that-quits-denies-the-result` two of three sleep for nearly a minute, and the later one quits as it wakes. It stays in touch, but its removal is never recorded, and the other two have no result.
+The checker excuses that. It turns on timing: `96d1da74` finishes 32 of 48 and version 5 none, but with a sleep of 60 s they finish 0 and 5 of 10. It is [R80](bugs/R80-a-leaver-that-may-have-given-up.md).
 
 ## What W40 costs
 
@@ -44,7 +44,7 @@ Each of those had a liar, in a race of three to six. On 16 seeds:
 
 The first two were traced, and are the cost that W40 names. Among three, four or five a quorum is all of the others. So one liar is enough: it votes for the admission, and then reports a word that the new process can't match.
 
-One more has no liar. In `a-restart-loses-its-second-link`, `96d1da74` finishes 9 of 16. Version 5 finishes none, also just before W40, and the checker says that a result was owed. It looks like [R22](bugs/R22-new-process-may-not-halt.md), and was not traced.
+One more has no liar. In `a-restart-loses-its-second-link`, `96d1da74` finishes 9 of 16. Version 5 finishes none, also just before W40, and the checker says that a result was owed. It is [R22](bugs/R22-new-process-may-not-halt.md), which has the trace.
 
 In `a-divergent-seat-comes-back-late` a seat whose physics stays wrong was removed in 15 of 16 races just before W40, and in 1 of 16 with it and the changes that came with it. The race ends first: 12 s longer, it is removed in 8 of 8. The checker holds both to be in time.
 
@@ -75,12 +75,12 @@ A claim is bound to the rulings that opened its term, which name one life, so tw
 
 ## Where the checker is wrong or blind
 
-None of these was changed.
+Only the first of these was changed.
 
-- **The adversary never draws the `fair` bit.** It is not among the fields of a checkpoint in `liar/adversary/wire.rs`, though a written rule can edit it.
+- **The adversary never drew the `fair` bit.** It does now, and a strike's `kept` and `short`, and a halt's `holds`.
 - With such a rule, the checker can say that a record "lacks the last standings that it saw certified". It takes a liar to have called them fair unless an honest seat could have done otherwise.
   The other two that were traced have no result in `96d1da74` either, with no such rule.
 - Two glitches that repeat, in one seat and in intervals that follow each other, can break promise 1 at the second glitch's frame: in 2 of 158 races, and one of those in `96d1da74` too.
 - With one glitch that repeats and a second fault, 11 of 228 races broke a promise. Ten did so in `96d1da74` too, and the other does on other seeds. They were not traced.
 - `search --races 500 --seed 41 --seats 3` fails races 35, 248 and 498. Each fails with `96d1da74` too. In 35 a seat is back within 10 s and is said to have been away for 12.
-  In 498 two of three restart or die and there is no result, which the checker says was owed. That was not traced.
+  In 498 two of three restart or die and there is no result, which the checker says was owed. That is [R22](bugs/R22-new-process-may-not-halt.md): the new process is cut off just as it is admitted, and the third seat dies.

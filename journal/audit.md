@@ -90,7 +90,7 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | No seed or link key is in any output; key files are private | formats | W `secrets_stay_secret` | |
 | Traces are in order, and a race lasts its `seconds` | formats | P `traces_are_in_order`, `races_last_their_time` | |
 | The summary's figures follow from the traces, and uploads aren't understated | formats | F `summary_is_true`, W `uploads_are_not_understated` | |
-| A league loses no roster or result that it confirmed, and counts none twice | league | `tools/audit/league.py` | |
+| A league loses no roster or result that it confirmed, and counts none twice | league | `tools/league/lost_answers.py` | |
 
 A bystander's lost input is excused only if its process was woken over a frame late, and signed that input late too.
 
@@ -286,7 +286,7 @@ were timed, 350 took under 4 s and the slowest under 10 s.
    tests less than it seems to. The fork fell in the countdown, which nobody settles. It now waits for the race.
 
 `db97132` changed the audit's `log.py` along with the library: a removal that names a frame before the seat's term begins
-counts from that term's first. It is what protocol.md section 12 says, and still an exact comparison. In 100 simulated races of
+counts from that term's first. It is what wire.md says, and still an exact comparison. In 100 simulated races of
 `found/removed-before-its-return.toml` 8 had such a removal, in 2 it decided the order, and the audit agreed with all.
 
 Otherwise the protocol's description was enough: the encoding, link keys, log, proofs and replays worked as first written.
@@ -468,7 +468,7 @@ No race had two results or two standing states, or loaded an uncertified snapsho
     that it had taken on trust. That was 33 of 40 seeds when seven left. A voter on such a record must now be sure of its frame.
 31. **Among three, a crash can put a steady seat out for a second, and this is open.** The seat is firm, the living juror lacked one of its inputs, and the
     dead one never says. It races 24 frames alone, halts earlier after 3Δ, and is then struck. With round trips of 100 to 140 ms and 5% loss, a steady
-    seat is put out or loses an input in 5 of 300 simulated races, and in none before this round. It costs time, and no right answer.
+    seat is put out or loses an input in 5 of 300 simulated races, and in none before these changes. It costs time, and no right answer.
 32. **A proxy that was kept waiting fell behind by 1 to 14 s**, by the datagrams' own stamps, since it read one datagram of a link in each turn. Races
     then stalled or lost seats. It now reads up to 16. That may have had a part in findings 25 and 28. A race that fails now keeps its datagrams.
 33. **Two checks misread a strike.** A struck seat that had played its own input as dropped writes the same `inputs` as those who leave it out, with another hash. Such a
@@ -545,7 +545,7 @@ The audit's reader passes the test vectors of section 13. Its roll, with `struck
 
 ### The league
 
-`tools/audit/league.py SKIDLINE` puts a proxy of its own between `league load` and a league on SQLite. It keeps every request and answer, loses one answer in twenty, and kills the
+`tools/league/run lost_answers SKIDLINE` puts a proxy of its own between `league load` and a league on SQLite. It keeps every request and answer, loses one answer in twenty, and kills the
 service every 1 to 4 s, and once more at the end. In one run of 60 s at 30 races a second there were 23 kills and 46,893 requests, of which 14,928 were cut off. All 1,832 rosters and all 1,750 confirmed results were in
 the database, each race had one signed receipt, and each of 1,210 players had just the races and wins that follow. The script notices a row that is changed by hand.
 It doesn't check ratings, abandoned races, PostgreSQL or a power loss. `league bots` passed once with `--trouble outage` and once with `plug`, by its own verdict.
@@ -553,3 +553,11 @@ It doesn't check ratings, abandoned races, PostgreSQL or a power loss. `league b
 **The retry after the power loss** ([the league's journal](league.md#faults)) is as strict, by its author's account. The first run gave no verdict, since the harness left the database down. A lock file that names a process
 which is still listed comes from simulating a power loss without a reboot. Trying again is what a supervisor does. It changes no limit, timing, workload or seed, and the wait counts in the 9 s that are reported. But the
 script is not in the repository, so we couldn't see that it only retries. And the first run's database was never started and checked, so that is one power loss survived, and not two.
+
+## A spoiled record that needed a lucky race
+
+The gate failed once in the audit's test of itself, with no promise broken: one spoiling found no sighting to copy, and the error did not say which. By reading it was the presence
+with a count over 0, which a racing seat signs only if it happens to go unheard. That presence is now made up, and a spoiling that finds nothing gives its number.
+
+The gate then passed, but 10 of 40 more runs of that race failed in another spoiling. It took away all of one seat's votes, which cut the log short, and the new allowance for a lost prevote
+read past the log's end. It now takes only those of one height, and a vote beyond the log gets no allowance. One green run says little of a test on the real clock.

@@ -125,5 +125,5 @@ there had been none, so a real race from before them can be flagged for a hold.
 ## An excuse that was taken out again
 
 A liar's twins can show other verdicts to a seat that is cut off for good. That seat then settles another history, and nobody can ever compare the two. About a quarter of the adversary's finds are of this kind.
-`b73b333` let that split the history, as a fork in a void race does. Its second reader saw that a split stops the comparison of *all* seats, the timely ones too, in a race that has a result. So it is out, and those races are flagged.
+`b73b333` let that split the history, as a fork in a void race does. A second check showed that a split stops the comparison of *all* seats, the timely ones too, in a race that has a result. So it is out, and those races are flagged.
 The right rule would withdraw only the misled seat's lines.

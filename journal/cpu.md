@@ -53,6 +53,51 @@ eight was not built. It would change when peers speak, for about 3%.
 
 Packing the wire in bits cost about 3% of a peer, before it was read a word at a time.
 
+## After holders
+
+The aims: a real `metro` player at 1.5% of a core, against [a floor of 0.9%](ice.md#the-roofline), and a peer no dearer than before it released frames on holders.
+**The first is not shown to be met, and in instructions the second is met only on `world`.**
+
+These are millions of instructions, by callgrind, for one simulated race of eight with its checks, in the `release` profile:
+`skidline sim scenarios/metro.toml --set seconds=10 --set game.display_hz=60`, and `--set game.stick_bits=16` for a stick. Each change includes those above it.
+
+| | `metro` | `world` | `metro`, a stick | `world`, a stick |
+|---|--:|--:|--:|--:|
+| `5b4cea25`, before holders | 3,205 | 5,263 | 5,541 | 8,032 |
+| `cfe123b7` | 3,908 | 4,834 | 7,383 | 9,474 |
+| Lookups of cells, marks and places are inlined across crates | 3,621 | 4,430 | 6,840 | 8,588 |
+| Held cells are hashed in batches, with a mark encoded once. No packet is cleared just to ask for room | 3,465 | 4,246 | 6,415 | 7,939 |
+| Verdicts and prints walk a stream's changes, with no lookup for each | 3,382 | 4,089 | 5,934 | 7,043 |
+| Holders are counted only up to enough, and a sequel is completed span by span | 3,283 | 3,909 | 5,856 | 6,911 |
+| **of `cfe123b7`** | **0.84** | **0.81** | **0.79** | **0.73** |
+| **of `5b4cea25`** | **1.02** | **0.74** | **1.06** | **0.86** |
+
+The digest of 18 seeded races was the same after each row, and that of 90 more before and after all. About 90 of the fourth row's gain is the cleared packet, for which
+callgrind counts each byte. A build with LTO may have had much of the inlining already.
+
+**Real peers hardly gained.** These are all three runs of `skidline race` on `metro`, for 20 s with the display, side by side on a machine with four times more work than cores.
+Bare peers took 0.60, 0.62 and 0.66%, against 0.35% where the floor was reasoned. They are the lab's peers, with its trace and network model. A `Player` was not timed.
+
+| % of a core | a button | a stick |
+|---|---|---|
+| `5b4cea25` | 2.78, 2.85, 3.12 | |
+| `33015cfd`, without these changes | 2.79, 2.62, 2.69 | 4.30, 3.81, 4.15 |
+| `61355c7d`, with them | 2.61, 2.79, 2.65 | 4.06, 3.90, 3.97 |
+| the same, checking each run by itself | | 3.92, 3.89, 4.43 |
+
+Batch checks are lost in that noise too, and the simulator makes none. By `perf`, Ed25519 is 27, 28 and 25% of a peer with a stick, and 33, 30 and 31% without batches.
+So they save about a fifth of it, and 6% of a peer.
+
+What stands before the floor, by `perf` with a button: the session's own functions 34%, the kernel 27%, Ed25519 8%, BLAKE3 and ChaCha20 5%, and 26% for the lab, the game,
+the loop, the clock and memory. No function of the session took 1%. That fits cold caches, as above, and fewer instructions don't warm them.
+
+| left in `metro`'s instructions | % | what it would take |
+|---|--:|---|
+| Prints of held cells: about six are made or compared in each beat | 9 | Comparing only those of the nearest holders, or a running hash of each stream. Either changes what peers do or send. |
+| Deciding frames, at 1.4 times what it took before holders and outvoted jurors | 7 | Keeping the verdicts of a frame that is still open, which every strike and gap would have to undo. |
+| Asking after each part whether a frame is complete | 6 | Asking once for each datagram, which changes what the cushion is told. |
+| Receipts: a keyed hash for each word and print, on each link | 4 | One hash for both, which changes the wire. |
+
 ## The first attempt
 
 The aim then was 1.8 times the bare UDP peer of `race --floor`, where `503df00` took 2.7. It was missed, at 3.3.

@@ -1,7 +1,7 @@
 # How many races one machine holds
 
 The aim: a metro peer within 3 times the CPU of a bare UDP peer and within 8 MB, and 400 races at once on 32 cores with a p99 stall
-of at most 0.1%. **Today none is met, and the machine holds about 150: see the last section.** Before marks and drops the first two
+of at most 0.1%. **Today none is met, and the machine holds about 100: see the last section.** Before marks and drops the first two
 were met, and it held 200. Unless it says otherwise, figures are from an idle virtual machine with 32 AMD EPYC cores, at `662a19c` built with one code generation unit.
 
 ## The floor
@@ -12,7 +12,7 @@ The margin is thin: races of 12 s on another, busy machine gave 2.5, 3.1 and 3.2
 
 ## Where it breaks
 
-![Stall, scheduling delay and CPU against the number of races](../docs/images/density.svg)
+![Stall, scheduling delay and CPU against the number of races](data/density.svg)
 
 `tools/density.py` made [the table](data/density.tsv) and the plot, from one run of 25 s metro races at each size. In races
 that short, one missed refresh is 0.067%.
@@ -132,3 +132,61 @@ their host for 47, 134 and 522 s in all during the three runs, so the last says 
 | 210 | 31 | 33 | 55 |
 
 Every promise held in all nine, with up to 207 suspensions in one.
+
+## Version 5, at `69f7f7a0`
+
+The aim was to hold no fewer than 150. **It is missed: 150 races held in no run, and the machine holds about 100.** At 2.6% each, 1,200 peers ask for 31 cores of the 32.
+Every race below finished, every promise held, and nobody was removed, in deep overload too.
+
+Old is `b1fb6974`. Old and new ran alternately, three times each, in the `dist` profile, on an otherwise idle virtual machine with 32 AMD EPYC cores and no AVX-512 IFMA. Each cell has the three runs in order.
+The cores waited for their host for 53, 7 and 1,377 s in the old runs, and 8, 2 and 1,060 s in the new. So the third of each says more of the host than of the program.
+
+The command is `skidline race scenarios/NAME.toml --races N --set seconds=25 --seed 1 --floor`. `world` and `jitter` ran at the same time. Stall and upload are of a race's worst seat, and CPU and lag are means.
+
+| races | | CPU, % of a core | a bare peer's | median upload, kbit/s | stall %, median | p99 | lag, frames |
+|---|---|---|---|---|---|---|---|
+| 50 `metro` | old | 2.68, 2.44, 2.38 | 0.52, 0.48, 0.47 | 306, 306, 306 | 0, 0, 0 | 0, 0, 0 | 6.44, 6.43, 6.43 |
+| | new | 2.68, 2.49, 2.98 | 0.51, 0.48, 0.57 | 308, 308, 308 | 0, 0, 0.07 | 0, 0, 0.34 | 6.43, 6.43, 6.44 |
+| 20 `world` | old | 3.60, 3.26, 4.49 | 0.52, 0.48, 0.70 | 427, 422, 483 | 0.20, 0.20, 21 | 0.54, 0.41, 24 | 9.91, 9.87, 12.31 |
+| | new | 3.58, 3.45, 4.58 | 0.53, 0.50, 0.81 | 407, 411, 414 | 0.20, 0.20, 0.74 | 0.40, 0.47, 0.92 | 9.91, 9.90, 10.15 |
+| 20 `jitter` | old | 3.68, 3.30, 4.64 | 0.52, 0.48, 0.66 | 581, 583, 636 | 0.27, 0.34, 20 | 0.47, 0.61, 24 | 10.72, 10.75, 12.59 |
+| | new | 3.67, 3.55, 4.73 | 0.53, 0.50, 0.78 | 579, 589, 586 | 0.34, 0.27, 0.81 | 0.47, 0.47, 1.21 | 10.65, 10.69, 10.75 |
+| 150 `metro` | old | 2.57, 2.69, 2.25 | 0.52, 0.50, 0.56 | 396, 310, 396 | 46, 2.8, 74 | 52, 9.8, 83 | 12.96, 6.42, 23.96 |
+| | new | 2.68, 2.67, 2.36 | 0.51, 0.49, 0.56 | 361, 347, 382 | 22, 13, 69 | 29, 19, 76 | 8.64, 7.02, 19.51 |
+
+A `metro` peer had 12.6 MB resident in each run of 50. The runs of 150 had 218, 1 and 684 suspensions on the old code, and 75, 45 and 520 on the new.
+
+Then 150 races of the public mix, at their full length: `skidline race scenarios/*.toml --races 150 --seed 1 --floor`. Peers were woken 23 to 52 ms late in a scenario's median race, and 119 to 179 ms in the third runs.
+
+| median stall, % | races | old | new |
+|---|--:|---|---|
+| `metro` | 28 | 26, 9.7, 71 | 23, 12, 66 |
+| `wifi` | 30 | 28, 12, 71 | 25, 16, 67 |
+| `world` | 41 | 29, 13, 74 | 27, 16, 70 |
+| `home` | 25 | 26, 13, 73 | 25, 16, 68 |
+| `jitter` | 8 | 26, 13, 69 | 25, 16, 64 |
+| `edge` | 7 | 31, 13, 75 | 27, 15, 72 |
+| `crash` | 5 | 22, 12, 64 | 23, 14, 65 |
+| `dropout` | 5 | 36, 18, 82 | 34, 25, 75 |
+| `beyond` | 1 | 34, 15, 77 | 28, 19, 79 |
+| suspensions, in all | 150 | 96, 115, 1,471 | 118, 117, 1,051 |
+
+100 `metro` races of 25 s ran on a second machine of 32 EPYC cores, with `0b0f2b37` as new. Only one run of the six met the first aim's p99 of 0.1%. Nothing between 100 and 150 was tried.
+
+| | CPU, % of a core | a bare peer's | stall %, median | p99 | woken late ms, p99 race | lag, frames | suspensions |
+|---|---|---|---|---|---|---|---|
+| old | 2.99, 2.99, 3.08 | 0.57, 0.56, 0.58 | 0.13, 0, 0.07 | 0.33, 0.07, 0.44 | 5.6, 1.7, 5.1 | 6.44 in each | none |
+| new | 3.04, 3.02, 3.00 | 0.56, 0.56, 0.56 | 0.07, 0, 0 | 0.20, 0.27, 0.20 | 3.9, 2.7, 2.7 | 6.44 in each | none |
+
+## Between 100 and 150, at `d295cbe4`
+
+**The machine still holds about 100.** This is one run of each, by the same command, in the `dist` profile, on 32 virtual AMD EPYC cores with no other work. Their host took 2 to 10% of their time. Every promise held, and nobody was removed.
+
+| `metro` races | CPU, % of a core | a bare peer's | stall %, median | p99 | woken late ms, p99 race | suspensions |
+|---|--:|--:|--:|--:|--:|--:|
+| 100 | 3.00 | 0.58 | 0.34 | 0.60 | 7.5 | 0 |
+| 125 | 2.68 | 0.54 | 19 | 26 | 43 | 7 |
+| 150 | 2.31 | 0.54 | 51 | 57 | 109 | 46 |
+| 150, with [one layout of memory](cold-peers.md) | 2.45 | 0.53 | 29 | 36 | 74 | 25 |
+
+At 3% each, 1,200 peers ask for 36 cores. To fill the machine no more than 100 races do, a peer would have to take 2%.

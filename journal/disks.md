@@ -41,7 +41,7 @@ wake-ups a frame: a `metro` peer of `race` went from 1.56 to 1.73% of a core, an
 profile). A game's `Player` has no trace, and wakes its replay's thread once in two seconds.
 
 A peer of `race` has since stopped paying that price. It has a launcher to outlive it, so its newest lines wait in a mapped file, and the launcher adds
-them to the trace when the process is gone (`crates/cli/src/tail.rs`). It makes that file as it starts, on its own thread. A `peer` started by hand still waits as above.
+them to the trace when the process is gone (`crates/launcher/src/tail.rs`). It makes that file as it starts, on its own thread. A `peer` started by hand still waits as above.
 
 ## What it gives up
 

@@ -1,21 +1,21 @@
 # Who can drop an input
 
-**Argued and model-checked, but not yet in the library.** It goes with [release on holders](holders.md). Build poor lines off the jury, and then the drop by all jurors but one. The drop by a quorum is as safe, and differs by one number.
+Poor lines stay off the jury, and all jurors but one can drop an input. That goes with [release on holders](holders.md). The drop by a quorum is as safe, differs by one number, and [lost on lag](#what-was-built).
 
 ## The problem
 
-An input is dropped only if [every juror lacked it](verdicts.md). So when two seats fall silent at once, each owes a verdict on the other, and only a strike goes on. That freezes everyone for 300 ms if both come back, and for 520 ms if they don't.
-Among real players' lines, two that hiccup at once are the commonest freeze that is somebody else's doing.
+An input was dropped only if [every juror lacked it](verdicts.md). So when two seats fell silent at once, each owed a verdict on the other, and only a strike went on. That froze everyone for 300 ms if both came back, and for 520 ms if they didn't.
+Among real players' lines, two that hiccup at once were the commonest freeze that was somebody else's doing.
 
 ## The rules
 
-These replace the first lines and the fate in section 5 of [the specification](../docs/protocol.md#5-verdicts). Verdicts, reaches and *droppable* stay as they are, and droppable goes by the whole jury. `q` is the quorum of the roll's members.
+These are in [the specification](../docs/wire.md#verdicts). Verdicts, reaches and *droppable* stay as they are, and droppable goes by the whole jury. `q` is the quorum of the roll's members.
 
 1. **The jury** for a seat's cell of `f` begins as the other active seats whose cells counted in `f − 1`. Then, in seat order and while more than `q` remain, each seat on a *poor line* is left out. By the roll before `f`, that is one that has `arrears`,
    or whose last counted mark has an `extra_delay`, or that was readmitted under 16 s ago. Let `j` be how many remain.
 2. **So many are outvoted:** `x = 1` if `j > q`, and otherwise 0. For the drop by a quorum, `x = j − q` if that is more than 0.
 3. **A cell is dropped** if its seat is droppable and `j − x` of the jury lacked it. **It counts** once it is here and `x + 1` of them had it, or its seat is not droppable, or a strike has kept the frame.
-4. **A juror's own verdict is one of those `x + 1`,** before it is signed, if it holds the cell and has not said "lacked". It must then say "had", as today. **It is never enough by itself unless `x` is 0,** and a peer that is left off the jury has none. *Sure* leaves it out, as today.
+4. **A juror's own verdict is one of those `x + 1`,** before it is signed, if it holds the cell and has not said "lacked". It must then say "had", as before. **It is never enough by itself unless `x` is 0,** and a peer that is left off the jury has none. *Sure* leaves it out, as before.
 5. **A cell is firm** if `x + 1` "had"s remain when any one *other* juror's is taken away. With `x = 1` that is this peer's own and two more, or three others. Only release on holders asks for this. A frame that stands on words needs only to be decided.
 
 Nothing else changes. There are no hopes, and halts and strikes are those of holders. The rules hold without holders too.
@@ -40,7 +40,7 @@ So nothing is decided anew without a strike, however many lie. If a juror decide
 
 **Every stall ends.** What a peer is sure of still follows from the cells that it holds. A frame that verdicts can't decide waits for the stream of a silent seat, and that seat is named.
 
-**Liars can't drop a timely input.** A drop takes `q` jurors, or the whole of a jury that is a quorum with the owner, as today. So it takes two honest jurors among eight, as every other rule that can hurt a seat does. What is lost is that *one* timely honest juror was enough to prevent it,
+**Liars can't drop a timely input.** A drop takes `q` jurors, or the whole of a jury that is a quorum with the owner, as before. So it takes two honest jurors among eight, as every other rule that can hurt a seat does. What is lost is that *one* timely honest juror was enough to prevent it,
 which the claims on the extra delay and probation lean on. It now takes `x + 1` that are on the jury. Liars can leave the jury by declaring a delay, and can put a rival off it for 16 s by helping to strike it. Neither takes it below `q`.
 In return, one liar can no longer make everyone wait for a cell by saying that it had it.
 
@@ -52,7 +52,7 @@ Say that `s` seats fall silent in one frame, and `h` of the other jurors had the
 |---|---|
 | `h > x` | it counts |
 | `h + s − 1 ≤ x` | it is dropped |
-| otherwise | verdicts can't decide, and a strike does, as today. It keeps that frame if no input of it is dropped and the cells have been passed on, and otherwise comes before it |
+| otherwise | verdicts can't decide, and a strike does, as before. It keeps that frame if no input of it is dropped and the cells have been passed on, and otherwise comes before it |
 
 The cells that nobody got have `h = 0`, so up to `x + 1` silent seats are borne. With all but one, two silences need a strike just if **exactly one** juror had a last cell. With a quorum of eight that is exactly two, and for three silences one or two.
 The model runs every line of this table, for each size and rule.
@@ -60,9 +60,41 @@ The model runs every line of this table, for each size and rule.
 **No rule on verdicts avoids that.** Go from "all lacked it" to "all had it", one juror at a time. At some step the fate turns on one juror, and that one may be silent. So a threshold only moves the split, and should put it where cells seldom end up. On one continent a cell
 reaches all or none. Across the world it often reaches just a neighbour, which is probably why all but one gains little there, and a quorum gains much.
 
+## What was built
+
+Each row adds to the one above. These are 200 simulated races of `skidline population --seed 77`. The first row also lacks the [fewer wake-ups and bytes](wake-ups-and-bytes.md) of the others.
+The shares of frozen wired players are 4 to 12 people, so they are rough.
+
+| | mean lag: all, wired | wired stall p99 | frozen %: all, wired | inputs lost by each |
+|---|---|--:|---|--:|
+| before | 8.04, 7.13 | 1.23 | 13.0, 3.2 | 8.87 |
+| poor lines off the jury | 8.18, 7.27 | 1.09 | 11.3, 1.6 | 9.16 |
+| release on holders | 7.72, 6.82 | 1.59 | 11.2, 1.9 | 9.01 |
+| **all jurors but one** | 7.86, 6.96 | 1.49 | 10.3, 1.1 | 9.38 |
+| a quorum in place of that | 7.95, 7.08 | 1.49 | 10.4, 1.1 | 9.34 |
+
+These are medians of 4 to 12 races at 60 Hz, all with holders.
+
+| | all jurors | **all but one** | a quorum |
+|---|---|---|---|
+| lag: `metro` at a delay of 4; `world`; `jitter` | 4.55; 10.8; 10.9 | 5.3; 11.1; 11.6 to 11.8 | 5.7; 11.9; not run |
+| bystanders' freeze in ms: two gaps; two crashes on `metro` | 317; 533 | 67; 83 | not run |
+| two crashes on `world` | 667 | 550 in 12 races, and 200 in 7 of an earlier build | 183 |
+
+A quorum ends the freeze across the world, and costs every frame there 0.8 more. In the population it freezes no fewer players, so it lost, and is [`drop-by-a-quorum.patch`](data/drops/drop-by-a-quorum.patch).
+
+**All but one costs more lag than the trial said.** A frame on holders waits for two signed verdicts on each cell, and none is signed under 2 frames after its input. That hides behind a delay of 6, and shows at a delay of 4. It was kept since it ends the freezes of over 300 ms on one continent.
+
+**Quicker verdicts.**
+
+- A juror among near seats signs for a cell that has come early, without waiting for the deadline of a link that was lately slow. On `home` the worst seat stalls 0.55% and not 1.23, bystanders 0.39 and not 0.49, and upload rises by 2 kbit/s. The trial did so on any network, which is what cost upload.
+- To give a jittery stream one frame of slack and not two took `jitter` from 11.6 frames to 11.05. But marks then change all the time, and upload went from 552 kbit/s to 701. It was not kept.
+
+**Two liars of eight can no longer stop the race** by keeping back the inputs of one while the other says that it had them. The attacks that began so now have three.
+
 ## The trials
 
-All are simulated, against 96d1da74. The patches and scenarios are in [`data/drops`](data/drops). Those with numbers go after the two of [holders](holders.md#the-trial). `quorum-drop.patch` applies alone, and `early-had.patch` after it.
+All are simulated, against 96d1da74. The scenarios are in [`data/drops`](data/drops). There `quorum-drop.patch` applies alone, and `early-had.patch` after it.
 
 ### On real players' lines
 
@@ -141,7 +173,7 @@ Simulating `jitter` took 3.4 times as long, though in a build without LTO agains
 
 ## The model
 
-It is [that of holders](holders.md#the-model), with the runs listed there. No claim broke under any of the three rules.
+It is [that of holders](holders.md#the-model), with the runs listed there. No claim broke under any of the three rules. It now runs the library's, and the counts below are from before that.
 
 | rule | mutant | breaks | runs |
 |---|---|---|--:|
@@ -152,7 +184,7 @@ It is [that of holders](holders.md#the-model), with the runs listed there. No cl
 | 4 | `judges_off_the_jury` | `SettledIsFinal` | 1,831 |
 | 5 | `firm_as_if_nobody_were_outvoted` | `SettledIsFinal` | 4,389 |
 
-## Rules that may go afterwards
+## Rules that went
 
-Nobody has tried these. With a juror to spare, one that is slow or hasty is outvoted. So putting a deadline off because two others wait, or because a third peer holds the cell, and going by the others after a return, are likely needless among seven or more. But five or fewer still race by today's rule.
-Keep leniency, which now also stops honest jurors with bad downlinks from joining liars, and keep strikes, probation and the extra delay.
+With a juror to spare, one that is slow or hasty is outvoted. A deadline is no longer put off because two others wait, or because a third peer holds the cell: see [the deleted rules](deleted-rules.md). Nobody has tried to delete going by the others after a return, which five or fewer still need.
+Leniency stays, and now also stops honest jurors with bad downlinks from joining liars.

@@ -3,7 +3,7 @@
 ## The problem
 
 Datagrams had a tag and no cipher. Over iroh and WebRTC the transport hid them, but over plain UDP anyone on the path could read each input six frames
-before it counted, and every snapshot. [Bare datagrams over ICE](ice.md) will have no DTLS either. A byte in each datagram costs 3.4 kbit/s, so none may be added.
+before it counted, and every snapshot. [Bare datagrams over ICE](ice.md) have no DTLS either. A byte in each datagram costs 3.4 kbit/s, so none may be added.
 
 The hard part is the nonce. The core has no randomness, a disk may be old or empty, and two processes of one key may run at once. A link's key is the same in
 every life. Only 4 bytes of a life are sent, a caller can pass one life twice, and the stamp is a clock from any origin.
@@ -23,7 +23,7 @@ Only the one that was chosen was built. The first was timed in a small benchmark
 | **SIV from the old tag, with ChaCha20** | **0** | **safe, but for once in 2⁴⁰** | **chosen** |
 
 Plain SIV takes the tag alone as the nonce. With 40 bits, two of a link's 2²⁰ datagrams in three hours would likely share one. So the stamp and three bytes of the life go in too, and
-the tag only has to tell apart datagrams in which those repeat. [The argument](../docs/protocol.md#encryption) is in the protocol. Nobody outside the project has checked it.
+the tag only has to tell apart datagrams in which those repeat. [The argument](../docs/argument.md#encryption) is in the protocol. Nobody outside the project has checked it.
 
 ## What it costs
 

@@ -1,7 +1,7 @@
 # Bare datagrams over ICE
 
-**This is a design, and not built.** A prototype of about 100 lines was measured: [data/bare-over-ice.patch](data/bare-over-ice.patch), against `96d1da74`. With `SK_BARE=2` in the
-environment it sends bare, and `SK_ICE_S=5` sets the seconds between ICE's checks. It has no negotiation, no IPv6, one socket, and no test of outages or restarts.
+Between native seats a race goes as bare datagrams, on a pair of addresses that ICE has found. The first three sections are from the study before it was built, with a prototype of about 100 lines:
+[data/bare-over-ice.patch](data/bare-over-ice.patch), against `96d1da74`. [What was built](#what-was-built) follows those, and [its cost](transports.md#on-an-idle-machine) is on another page.
 
 ## The problem
 
@@ -61,82 +61,98 @@ The rest is cold caches and glue, in a thread that sleeps for 16 ms. With nearly
 A wrong guess was that signatures or ciphers are the cost. It is wake-ups: the same bare datagrams took 3.4% when another thread read them, and 2.1% when the node's own did.
 [Fewer acknowledgements](nat.md#fewer-acknowledgements) are all that iroh could be spared.
 
-## The design
+## What was built
 
-None of this has been run, beyond what the prototype does. `Switchboard`, its letters and the introducer stay as they are. The work is in `crates/webrtc/src/native`.
+Times here are from `.ci/relays`: real endpoints and coturn 4.6.1 on loopback, so with no distance, on a machine whose load was one to two times its cores.
 
 ### A link
 
-Each link stays a whole `str0m` connection with its data channel, and sends the race's datagrams beside that, on the same pair of addresses. The channel goes on carrying lobbies, spectators and keep-alives.
-Only the session's datagrams go bare, since only they [are encrypted](encryption.md) and authenticated by themselves. What a `Mesh` sends is bare, and what an `Endpoint` sends never is.
+Each link is still a whole `str0m` connection with its data channel, which carries lobbies, parties and spectators. A native end says `a=skidline-bare:1` in its signed description, and if both do, what a `Mesh` sends goes beside the
+channel with one byte in front. Only that goes bare, since only that [is encrypted](encryption.md) already. It is taken from any address, and the session's tag decides. It counts as hearing the peer only once the session has
+accepted it, or junk could keep a dead link from being dialled again. On the channel one byte says whether a message is the race's or the game's, so a party can talk through its races.
 
-A bare datagram begins with the byte `0xfe`. RFC 7983 gives 0 to 3 to STUN, 20 to 63 to DTLS and 64 to 79 to TURN's channels, and a long header begins with a seat, which looks like STUN. The mark costs 3.4 kbit/s. It
-is taken from any address, as on plain UDP, and the session's tag decides. `Mesh::Source` becomes the local and the remote address, and `follow` moves nothing: ICE alone says where to send, so no seat can aim another's uplink.
+The node's thread reads the sockets, with the kernel's times of arrival. The endpoint's thread takes them back during a handshake, and when the mesh has not read for 125 ms. It has to take them out of its runtime meanwhile, which would else
+wake for each datagram. It was then 1.5% of a seat's samples.
 
-`str0m`'s `Rtc` does not say which pair ICE has chosen. The prototype sends a keep-alive through DTLS every 2 s and sees where it goes. Do that at every change of ICE's state too, and every 400 ms while the link is silent. If that
-proves too slow, drive `str0m::ice::IceAgent` directly for native pairs, whose `NominatedSend` names the pair. That means a second kind of `Connection`, so it is not the first choice.
+### Who chooses the path
 
-### Negotiation, and tabs in the same race
+The design left that to ICE, with checks every 5 s, and covered a failure by sending copies through each relay. Reading `str0m`'s agent ended that. None of these three was built, so their figures are reasoned.
 
-A native end adds `a=skidline-bare:1` to its offer or answer, which `switchboard/sdp.rs` lets through already. A link is bare if both descriptions have it. Letters are signed, so the introducer can't add or remove it. A browser never writes it, so
-its links use the channel, and a native seat has both kinds in one `Mesh`. A receiver takes either form at any time, so the ends need not switch together. An older native peer is treated as a tab.
+| | why not |
+|---|---|
+| ICE chooses | It stays on the best pair that has *ever* answered until all its retries are spent, and those must outlast a minute's outage. |
+| ICE checks every pair every 5 s | With two relays a link has 12 pairs. That is about 34 kbit/s for each seat, and most of it crosses a relay that nobody needs. |
+| Copies through each relay while a seat is silent | A seat whose own uplink is full hears that nobody hears it, and triples its upload. |
 
-### Who reads the sockets
+So `paths.rs` chooses. ICE's checks pass through it, and after a pair's first 5 s only those of the chosen pair and of better ones go out. That is 2.8 kbit/s for seven direct links, by a capture. A spare pair needs no checks, since a relay keeps its permissions and a router
+lets out what goes to one. After 200 ms of silence the last check of one pair for each way round is sent again, and the link moves if another answers and its own does not. The two ends choose apart, so one may be unheard while it hears well. A second value of the first byte tells it so.
 
-While a `Mesh` exists, the node's thread reads them, in `receive`, with `skidline-net`'s batches and the kernel's times of arrival. It hands bare datagrams straight to the session, and the rest to the switchboard. `wait` polls them all.
-The endpoint's thread keeps the introducer and the timers. It takes the sockets back if the mesh has not read for 100 ms, or a paused game would fail ICE's checks and lose links that are sound. While a link is opening it reads
-them too, so that a handshake does not take a beat for each step.
+| until every seat hears every other again, with the introducer cut off | each run, ms |
+|---|---|
+| the direct path is cut one way | 292, 291, 292, 292 |
+| one of two relays is killed, then the other | 489, 496; 326, 312; 473, 490; 359, 490 |
 
-### IPv6 and several interfaces
+So a relay's death removes nobody, but can be longer than Δ, and suspend a seat for a moment. The design had hoped for less.
 
-`Sockets` binds each address already, of both versions. It must also ask STUN and TURN servers over IPv6, parse `[address]:port`, and ask a relay for an address of each version, so that a player with only IPv6 can meet one with only IPv4.
-Between direct pairs prefer IPv4, which is 67 kbit/s cheaper. A machine may have dozens of addresses, so `receive` reads only the sockets that `poll` reported. It looks for new addresses once a second, and not only when it calls the introducer again.
+One run of four seats lasted 13 minutes, so past each renewal of TURN's and long past its logins. No seat went unheard for over 280 ms. At its end a cut path was left in 262 ms, and a killed relay in 329.
+A tab's ICE is the browser's, so a tab whose relay dies is dialled anew: in `.ci/browsers run hidden_address` it drops out and comes back.
 
-### Restarts and new addresses
+Data goes only on a pair whose check was answered with its number. `str0m` draws those numbers from a generator that is not cryptographic, so a rival who predicts one and can forge a source address could aim its own link's share of an uplink at a third party. Plain UDP asks less of it.
 
-A new process dials afresh, and a link that is silent for 2 s is dialled again and kept meanwhile. That covers restarts and moves while the introducer is up. Two things are new.
+A link often opens before the relays have answered. Candidates that come later go in a letter of their own, or a direct link would have no spare, and a relay that restarts would never be used again.
 
-- Bare datagrams must count as hearing from a peer, but only those that the session accepted, which `follow` reports. Otherwise junk from an old address keeps a dead link from being dialled again.
-- With the introducer down, a player who moves is found by ICE's own checks from the new address, which reach any rival with an open port or a relay. Other seats pass on its inputs meanwhile, as they do today.
+### Two slow starts
 
-### TURN channels
+Three seats, two of them hidden, were linked again and again. At first the runs took 2.3, 1.3, 1.1, 1.2 and 5.1 s. Both causes are in how links were opened before, and relays made them likelier.
 
-Bind a channel for each peer as soon as its relayed pair succeeds, and renew it every 4 minutes, within the 5 of a permission. It adds 4 bytes, where an indication adds 36 or more. Send indications until it is bound.
+| mended | then |
+|---|---|
+| The introducer has one tray for strangers and one for keys that the reader has written to. So an answer overtook the offer that its writer had given up, and each end was left answering the other for 5 s. | 0.3 to 3.5 s, in 19 runs |
+| `str0m` takes DTLS only on a pair where its *own* check was answered, and the other end sends where *its* was. The lost packet waited for a timer of 1 or 3 s. | 0.28 to 0.46 s, in 40 runs |
 
-### Two relays
+### Relays
 
-The introducer, or a league's call, names two TURN servers in different places. Each seat holds an allocation on both, and offers both. Checking every pair often is what cost 54 kbit/s, and `str0m` has one rate for all pairs of a link. So:
-
-- ICE checks every 5 s, which keeps each spare pair's permission and the routers' mappings alive.
-- Failing over does not wait for ICE. After 250 ms without an accepted datagram from a seat, its datagrams also go through each relay, to the address at which the peer offered to be reached there. They stop when the first path
-  is heard again, or ICE has chosen another. The session drops the copies by their stamps. That is within Δ, so a relay's death should suspend nobody. A seat that has died costs triple its share of upload, so the copies thin out to ten a second after 2 s.
-
-### Credentials that expire
-
-Use coturn's `use-auth-secret`. The user name is the time of expiry and the player's key, and the password an HMAC of that under a secret that only the relays and the issuer have. A league puts one in each call, good for
-the lobby, the race's limit and ten minutes more, so that a restart needs no league. An introducer gives one out with its list of servers, good for an hour, and sends the next at half time. Anyone can enter a room, so the relay
-also needs `user-quota`, `max-bps` at twice a stick's upload, and `denied-peer-ip` for private networks. A refusal goes to the player under `FOR_THE_PLAYER`, as a pair with no path does today.
+- **One address at each**, asked from the socket that the system would choose. One for each network, as before, would use up a quota.
+- **IPv4 only**, unless the relay has none. The design asked for both versions. But a seat with only IPv6 can ask over that for an address of IPv4, and a second would double the pairs.
+- **Channels** are bound when data first goes or comes: 4 bytes, where an indication has 36.
+- **Logins** are coturn's `use-auth-secret`. At an introducer the name is random, since a key costs nothing either, so there the quota for each user binds only the honest and `total-quota` is the limit.
+- **Throttling** is silent in TURN. Loss alone can't tell it from a bad line, but coturn counts STUN requests apart from data. So a seat whose relay is in use sends a request and an echo to its own relayed address together, and compares. That is 3 kbit/s, and 8 after a loss.
+  A limit of 32 kbit/s was named in 7.3 to 8.4 s in four runs, and a line that lost 40% never in 20 s. It names the relay, and does not leave it.
 
 ### Hiding an address
 
-A player who hides offers only relayed candidates, with no related address, and sends nothing from a socket but to its relays. In a tab that is `iceTransportPolicy: "relay"`. It can then race anyone, which ends D83. It must use only
-relays that it trusts, and never one that a rival names. The introducer sees its address too.
+A seat that hides offers only its relays, sends to nothing else, and takes nothing that did not come through one. In a tab that is `iceTransportPolicy: "relay"`. The page's first version set that just after its endpoint had opened, and so raced
+directly. Only counting the packets at a rival showed it. The page's other two endpoints would have given the address away too: the one that fetches a replay now hides, and a hidden tab has no feed.
 
 ### Blocked UDP
 
-**TURN over TLS on port 443**, and not iroh. Such a player then needs nothing of its rivals, who see one more relayed candidate, and it can race tabs, which have `turns:` already. With iroh every seat would have to keep a second
-endpoint and relay alive in case one rival needed it, at 25 kbit/s each, and a studio would run two kinds of relay. The price is TCP's stalls for that player, as with iroh's relay today, and the mending of a connection after an
-outage that `crates/iroh/src/tunnel.rs` does, which has to be shared. Open it only if no allocation over UDP has come in a second. iroh stays for a ticket with no server of one's own.
+**TURN over TLS on port 443**, and not iroh. Such a player needs nothing of its rivals, who see one more relayed candidate, and it can race tabs. With iroh every seat would have to keep a second
+endpoint and relay alive in case one rival needed it, at 25 kbit/s each, and a studio would run two kinds of relay. The price is TCP's stalls for that player, as with iroh's relay.
 
-### What it must pass
+`turn-client-proto`, which we use for UDP, has a client for TCP. It neither pads a channel's data to four bytes nor skips that padding, which RFC 8656 demands on a stream. So `tunnel.rs` frames the stream and hands its messages to a socket on loopback, and the one
+client serves both. A tunnel that is silent for 3 s is made anew, since TCP would wait as long again as the outage.
 
-All of `.ci/nat` on this transport, and besides: each relay killed in turn, an expired credential, IPv6 alone against IPv4 alone, a move between two interfaces, UDP dropped, and a tab among natives. A capture of a lobby must show no bare datagram.
-
-| mean seat: `metro` / `world` / `jitter` | goal |
+| | each run, s |
 |---|---|
-| upload with a button, kbit/s | 285 / 330 / 510 |
-| with a stick | 450 / 560 / 650 |
-| CPU | a third of iroh's with a button, and 45% with a stick |
-| at the relay, for each relayed player; for a race that needs none | 0.75; 0.1 Mbit/s |
+| linked, with UDP blocked from the start | 3.6 before the slow starts were mended; 1.3, 1.2, 1.2, 1.2 |
+| heard again after an outage of 8 s | 0.6, 0.6, 1.1, 1.0 |
+| UDP is blocked in mid race | 2.4, 2.0, 1.8 |
 
-Those need the last row of the first table, and not the transport alone. A second relay will add to the 0.08 Mbit/s of a race that needs none, so that goal is the likeliest to be missed.
+The last took 13 s at first. Only the way out was blocked, and any datagram from the relay counted as its answer.
+
+### A tab's upload
+
+One Chromium tab that paints nothing, among seven native seats, at 30 to 50 ms one way and 2% loss: `.ci/browsers run figures_of_a_tab`, one run of 60 s for each row. Bytes are whole IP packets.
+
+| kbit/s | the tab | a native seat | the tab's packets with no datagram, a second |
+|---|--:|--:|--:|
+| bare between the native seats | 753 | 381 to 389 | |
+| and DTLS 1.3 | 666 | 363 to 377 | 271 |
+| and acknowledgements in the packet of the next datagram | **600** | 337 to 346 | 120 |
+
+Chromium puts its acknowledgement in its next datagram's packet, unless one comes to it alone, and `str0m` sent each alone. It also repeated each "forward TSN" six times, and each repeat is answered at once. It has no setting for either, so `bundler.rs` stands between its SCTP and its DTLS.
+
+Of the 600, the datagrams and their IP headers are 290, as for a native seat. DTLS and SCTP's headers are 175, the acknowledgements inside those packets 45, and those that SCTP demands at once while a packet is missing 77. A page can't reach any of that. Sending less often would, and would cost lag.
+Between two tabs only the browsers' own code runs, so nothing has changed there.
+
+In those runs the tab never stalled, and its whole browser took 54 to 57% of a core. The machine was not idle, so that figure is an upper bound.

@@ -3,6 +3,44 @@
 The aim is nothing in 200,000 searched races, and nothing in 20,000 for each number of the adversary's keys. **That is missed.** These ran on separate machines, in batches on fresh seeds
 (`skidline search --races N --seed S`, with `--adversary --liars K` for the adversary). Every run is here, the latest first.
 
+## With protocol 5
+
+All on the library of `9ab5641c`. No race had two results or an undone frame. One ranked a quitter first.
+
+| search | seeds | races | flagged |
+|---|---|--:|--:|
+| the usual draw | 2701001 to 2701020 | 10,000 | 11 |
+| `--responsive` | 2703001 | 500 | 0 |
+| `--seats 12` | 2703002 | 200 | 5 |
+| `--seats 3`, `--seats 2` | 2703003, 2703004 | 1,000 each | 0 |
+| the adversary with one, two and three keys | 27020K1 and 27020K2, for K keys | 1,000 each | 0 |
+| the adversary with one key of three, and of four | 2703005, 2703006 | 500 each | 0 |
+
+Each flagged race is in `scenarios/holes`, cut down, and has a test in `crates/lab/tests/bugs`. *Fails* is how many seeds of that file did before any mend.
+
+| seed, race | what it was | fails | now |
+|---|---|---|---|
+| 2701010, 199 | **A wrong ranking.** One liar of five called a quitter heard, and its coasting kart won | 5 of 10 | mended: [W46](bugs/W46-a-liar-keeps-an-absent-seat.md) |
+| 2701014, 72 | No result. A leaver took three new processes for spare, which could give no word without it | 11 of 60 | mended: [R3](bugs/R3-polite-leave-costs-the-result.md) |
+| 2701008, 3 | Two games of five hang, and the rest are told after 9 s | 6 of 6 | mended: [R48](bugs/R48-held-up-by-nobody.md) |
+| 2701003, 304 | No result: a seat goes just as another is let in. Half a second later, all 20 have one | 17 of 20 | known: [R22](bugs/R22-new-process-may-not-halt.md) |
+| 2701008, 455 | The same. With the cut 0.1 s sooner 8 of 40 have none, and 0.4 s later it has one | 6 of 100 | known: R22 |
+| 2701020, 80 | No result. A clock jumps by 34.6 s, which with a window of 19 s is a long standstill, and a seat is then cut off. With a jump of 30 s all 14 have one | 14 of 14 | known: [X7](bugs/X-no-fix.md) |
+| 2701010, 48 | A seat is away for 16 s and not removed. It had raced to the last frame, and the race stood still all that time, after six seats were killed in 4 s | 12 of 40 | known: [X8](bugs/X-no-fix.md) |
+| 2701010, 329 | A false alarm. A restarted game hangs for 12.07 s from its launch, and so leaves. The checker knows that only of one that has shown a frame | 6 of 6 | known: [C4](bugs/C4-false-alarms.md) |
+| 2701017, 310 | A far seat sheds a frame of extra delay as its last neighbour is suspended, and loses an input two frames later. Its jurors' deadlines still have that delay taken off. With no extra delays none of 14 fails | 6 of 14 | known: [R8](bugs/R8-steady-seat-put-out.md) |
+| 2701007, 166 | A steady seat loses two inputs just after its clock steps by two frames, beside two liars of six who misreport theirs. Without the lie none of 100 fails | 6 of 100 | known: R8 |
+| 2701009, 316 | A far seat takes 3 frames more delay once its three neighbours have died, as a loner does | 14 of 14 | known: R8 |
+| 2703002: 58, 123, 155 | Among twelve, steady seats take a longer delay while others come back. The uplinks of 1 Mbit are full: with 4 Mbit none of 42 fails | 7, 6 and 8 of 14 | known: [R10](bugs/R10-full-uplinks-stall.md) |
+| 2703002: 17, 184 | Among twelve, a seat on a clumpy line is out for 6.2 s, and one that is back has 10 frames more lag. With 4 Mbit none of 28 fails | 3 and 2 of 14 | known: R10 |
+
+Two older flags were traced too.
+
+- **Race 113 of seed 910301 is a false alarm.** Its seat quit after the finish, and its last vote came within its window. The checker took every leaver to be silent for good, and now ends that silence at such a vote (`unheard-and-quits-after-the-finish`).
+- **Race 257 of seed 910307** looks like the rule for a loner: a neighbour whose datagrams come in clumps seems far. With clumps of 39, 90 and 120 ms it fails on 2 seeds of 40, 9 of 20 and 19 of 20.
+
+A drawn test of waiting, leaving and finishing unranked showed that [X12](bugs/X-no-fix.md) reaches further than a second. A seat that heard the rest and was not heard had signed 132 frames past its screen. It then quit, and kept its place.
+
 ## With protocol 4
 
 The search flagged 19 of 15,000 races, in batches of 1,000 on seeds 31001 to 31015. The first twelve were on the library of `47b4db9f`, and the last three had most of the fixes since.

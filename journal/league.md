@@ -12,7 +12,7 @@ each hands in the result. Any copy may get any of them, and may die at any momen
   one text of SQL serves both databases.
 - **A race is a function of its papers.** A new paper has it rated anew, [by its players as they then were](attacks-on-the-services.md#a-record-that-came-late-was-worth-rating), under the lock of its row. Counting once, a late record, a result that overrides and a conflict are all that one path.
 - **A result is verified once in each copy.** The other seven files have the same identity, and only need the receipt.
-- **One copy at a time matches**, ten times a second, so that the queue is not split. Whichever gets the lock does it.
+- **One copy at a time matches**, ten times a second, so that the queue is not split. Whichever gets the lock does it. [That lock has since gone](league-at-scale.md).
 
 Confirming a result when its paper is saved, and rating it later in one writer, would have hidden the contention below. But that writer would not grow with the copies, and a player could see a receipt before the leaderboard knew of it. It was not built.
 

@@ -81,3 +81,35 @@ We first kept a leaver only while its removal was half a second away, and anothe
 A suspended leaver's window also started afresh when a cut healed, because the first datagrams over a link need not carry the report that says "leaving" (`farewell-only-by-relay`). Such a seat is now heard only by its report.
 
 That in turn kept games that had hung from ever being removed, in 11 of 13,400 races (`hung-games-beside-a-bare-quorum`). A peer that is asking for a snapshot can't report that it is leaving, so it still goes on a bare quorum.
+
+## Last claims on a tight line
+
+Four leavers beside three seats on slow lines stayed for 20.1 to 20.2 s, where their test allows 20. The log removed them after 17.4 s, as before. But each then had 31 claims to show twice to each member,
+on an uplink that it had slowed to 44 kB a second, and the beats' inputs took nearly all of that: after 1.8 s one member had 21 of its 62.
+A seat that the log has removed now sends those claims ahead of its beats while its line is tight. They stay for 19.6 to 19.9 s, so that test still has little room.
+
+## Why a plain drop still blocks
+
+We wanted a drop to return at once with no word from the game. Each way to do that was tried on a duel of 300 frames, leaving in the lobby, at frame 150 and at 285,
+three times each ([the program and its runs](data/leaving-by-default)).
+
+| the leaver | holds up its thread | its port is then | its rival has a result |
+|---|--:|---|--:|
+| is dropped, as today | 0.7 to 1.1 s | free | 9 of 9 |
+| moves to another thread | 0.05 to 2.4 ms | in use | 9 of 9 |
+| moves, and is then stopped as the end of `main` would stop it | 0.1 to 15 ms | in use | **0 of 9** |
+| leaves its node running with no game | under 0.05 ms | in use | 6 of 9: **none at frame 285** |
+
+We had guessed that a node with no game is never enough. It is, except near the finish, where the result needs its physics.
+A drop can't know that the process is about to end, or that the game will bind that port again, and the released guide allows both. Nor can it know that a game is `Send`, that C's `user`
+outlives the call, or that C#'s game keeps off Unity's API. So it blocks unless the game says otherwise. Bevy knows all of that, and never blocks.
+To ask `Send` of every game and wait in `atexit` would serve in Rust, but breaks released programs. It was not built. Nor were these, which fail on paper:
+
+| way | why not |
+|---|---|
+| Block for a second at most, and then leave the node running alone | It loses the vote just where the stay is long: when a rival is paused near the finish. |
+| Park the leaver on the game's own thread, and refresh it from later calls | A game in its menu makes no calls. One that does make them has `leave`. |
+| Have a `Party` or a `Member` adopt each player that it makes | A game that quits to its title screen drops the party too, which would then block. |
+| Make `release` and `RunsOnAnyThread` compulsory | A game that calls Unity's API in its physics could not race at all. |
+
+**So the demand is missed for the default in Rust, C and C#.** Each needs one line from the game, and without it the vote comes first.

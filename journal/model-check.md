@@ -2,7 +2,7 @@
 
 A mistake in these shows only in a rare order of messages. `crates/model` runs the library's own `History`, `Roll`, `Lineup`, `Log`,
 `Agreement`, `Halts` and `Checkpoints` through such orders, with time and with up to three liars. It was written from the code and
-not from the argument in `docs/protocol.md`, so that it could disagree with both.
+not from the argument in `docs/argument.md`, so that it could disagree with both.
 
     cargo test -p skidline-model                                                       # under a minute of one core, once built
     cargo test -p skidline-model --test long --test mutants -- --ignored --show-output # 30 minutes of one core, and spreads over many
@@ -161,6 +161,18 @@ Nine mutants survive, and two tests say so.
 | later rounds are longer | Needless among timely seats. It is for lines that stay slower than Δ, which are untested here. |
 | a doubted certificate waits 2D, and not D | A strike shows itself within D. The rest is slack, and time for the proof of a fork, which is untested here. |
 | a vote with other inputs clears no doubt | It is for forked inputs, which are untested here. The simulator's twins have a race for it. |
+
+## What a race is rated by
+
+Three small models run the library's `Checkpoints` and `History`. No claim broke in them.
+
+| model | what it draws | runs | claims | mutants, all caught |
+|---|---|--:|---|---|
+| `fairness` | ten checkpoints, some unfair; a minority's bits; the order and loss of votes; 2 to 12 seats | 22,000 | unfair standings are in no record or void; liars erase none; the bit costs no certificate | any certificate is fair, or any that is not unfair; a void takes any; one that is not fair is unfair; no unfair votes\* |
+| `duel` | when the third seat's removal is made and recorded; a rival's missing, wrong or unfair votes, or one glitch | 20,000 | standings are two intervals old at most; an honest duel doesn't stop | any certificate counts; three intervals, or one; counted from the roll's removal |
+| `out_at_the_finish` | how far ahead each honest mark was signed; liars' marks; a lost vote; 3 to 12 seats | 2,000 | the seat is removed just if it had quit; its window closes | marks from 139 frames on; a limit of 73 frames over; a quitter votes\* |
+
+They take it as known who may have given up, and leave out a duel's second vote. The simulator has rows for both.
 
 ## Not covered
 

@@ -40,7 +40,7 @@ may differ from its receiver's, and an honest relay would be distrusted for a ba
 
 **Links of 12 bytes** were nearly a hole. A second preimage still takes 2⁹⁶ hashes, but a *collision* takes 2⁴⁸, and the signer chooses its own chain. It could give two peers different links for one frame,
 and the one with the dead end would then have refused every later link, and every relay of them. `Claim::prolong` now falls back on the anchor.
-The race is not hashed into a link, since a claim is unpacked with no context. [The threat model](../docs/threat-model.md#short-tags-and-links) prices that.
+The race is not hashed into a link, since a claim is unpacked with no context. [The page on short tags](../docs/short-tags.md) prices that.
 
 **No chain for a moving stick.** After three changes in a row a run has no anchor. That is 12 bytes and 64 hashes in each frame, for one more signature when the stick stops.
 
@@ -90,3 +90,8 @@ a beat's second. An outage of four to seven frames that the sender has not notic
   the checkers rightly demand that nobody gives up soon after a certificate.
 - A test of the lab needed two liars' twins to get a rival removed after a cut. They did on 4 seeds of 6 before and on 2 after, by which twin signed first. A kill now shows that breach.
 - The hostile fuzzer's moves that aren't parts, such as a new life or a shifted stamp, had become unreachable as kinds of part were added. They are back.
+
+## One form for each part
+
+The four packed kinds were also accepted plain, which only liars and the fuzzer sent. The plain form could say things that the packed one can't, such as a link beyond its chain's end, so every such check had
+two ways in. It no longer parses. No honest datagram changed by a byte.

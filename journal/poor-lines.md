@@ -7,7 +7,7 @@ was written for, one with nobody near, and wrong for this one.
 
 ## The design
 
-The seat signs its inputs sooner, and says so in its marks. [The protocol](../docs/protocol.md#a-poor-line) has the rules. Three choices matter.
+The seat signs its inputs sooner, and says so in its marks. [The code](../crates/sync/src/attendance/line.rs) has the rules. Three choices matter.
 
 **The seat chooses, and the roll knows nothing of it.** A first trial had the roll impose a short deadline on a seat that was charged, and a
 flag to ask for one. But three liars and two bad links can have any seat charged, so that gives them a way to delay a rival. And a seat

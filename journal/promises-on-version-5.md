@@ -90,3 +90,22 @@ and the record of a seat that is removed after the line (P78), which no race her
 
 The 82 races of the script above were run once more on `2bcf3d41`, with seed 77413, by someone who had written none of it, on a loaded machine. 33 had over eight seats. Each had one result, and no promise broke.
 They had no liars, and the rig's own cases were not run again, but for the gate's short mix.
+
+## Verdicts by promise
+
+252 races of real processes, each run once on 2027-01-08, at a load of 65 to 175: 170 of the rig's cases, and 82 with up to twelve seats, second launches and seats that are out at the finish.
+No seat lied.
+
+| # | verdict |
+|---|---|
+| P9 | **broken** in 12 of the rig's 45 (X3) |
+| P32 | **broken** in 3 of the rig's 36 (X7) |
+| P23 | **Not as worded:** a seat that is alone and far from the rest, or whose line has spikes, now signs sooner. No delay was over 16 |
+| P28, P30, P31 | Held only to [the rig's looser limits](promises-past-verdicts.md#by-the-rig) |
+| P72, P74 | **Broken, and since mended:** `peer` traced only eight inputs, so `check` failed a sound race of over eight. All else held in 33 of 33 such races, with seats 8 to 11 left out of P4 and P6 |
+| P75 | held in 12 of 12 |
+| P76 | held in 12 of 12 races |
+| P77 | held in 24 of 24 |
+| P80 | held for one race of version 4 |
+| P78, P79, P81 to P83 | not checked |
+| The rest of the rig's table | held wherever they arose. No race started twice or had two results |

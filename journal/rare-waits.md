@@ -56,6 +56,7 @@ Poor Wi-Fi and cellular players pay for it: their mean lag is 10.6, for 8.9, and
 | A game that comes when asked froze for 48 ms while a snapshot was served | It keeps its 7.2 ms where inputs have little time to spare, as before |
 | A restarted seat on a far network was slow to take the delay of its probation | A new process works out its streams' ages in every fifth beat, not every thirtieth |
 | A seat on a far and jittery network stayed out, since its links at their best were within the allowance | A seat that is out goes by its usual round trips. In that race it is back in 1.5 s |
+| A seat whose only neighbour restarted took itself for a loner for half a second, in 9 races of 60 | A member whose link is new counts as near: 0 of 60 |
 
 ## Wrong guesses
 
@@ -81,3 +82,23 @@ Poor Wi-Fi and cellular players pay for it: their mean lag is 10.6, for 8.9, and
 So the tail of lag is not all taken back: a frame at p99 for wired players, and two for 30 Hz displays. Poor lines pay 1.5 frames for a quarter to a third less stall.
 Ten of the smoothness gate's limits on lag rose, by up to 1.1 frames on far or poor networks, each beside a lower limit on stall. Its limit on `poor-wifi`'s median stall was first set to 1.8% from 14 races.
 A hundred gave 1.82, so it is 2.3, where version 4 had 4.3.
+
+## With release on holders
+
+A calm frame now stands a crossing sooner, so the cushion is shorter. But a frame with a drop still waits for words. On `blips-world` the nearest seats then stalled 4 or 5 refreshes for a drop that had cost them 1.
+These are the bystanders' median stall and the mean lag, in ten races each on seed 7.
+
+| | `blips-world` | `home` | `dropout` | `poor-wifi-world` | `two-crashes-metro` |
+|---|---|---|---|---|---|
+| on words (100 races, seed 1) | 0.90, 12.7 | 0.31, 7.0 | 0.59, 12.7 | 0.45, 14.1 | |
+| on holders | 1.63, 11.7 | 0.28, 6.8 | 0.85, 11.8 | 0.81, 13.3 | 1.16, 7.4 |
+| that, and rare waits covered up to 45 ms, for 16 | 1.29, 12.7 | 0.25, 7.8 | | | |
+| **on holders, and a stall leaves the screen up to six frames behind, for three** | 1.29, 12.2 | 0.28, 6.8 | 0.67, 11.9 | 0.64, 13.5 | 0.97, 7.4 |
+
+In 100 races of the population (seed 77) the last row took the wired players' stall at p99 from 1.45 to 1.03%, and everyone's share of freezes from 9.2 to 8.4%, for 0.05 frames of lag.
+So across the world, bystanders of a bad line have 0.5 to 0.8 frames less lag than on words, and up to two fifths more stall.
+
+A wrong guess was that the node's longer sleep caused it: without that, `blips-world` stalled 1.63% too. Not tried: a cushion that goes by the words while a rival keeps dropping out.
+
+The first cushion goes only by the last half second of the countdown. A rival's spike there now ends in drops at the longest deadlines, and in race 12 of `smooth`'s wireless networks every screen began 13 frames late.
+That hid most of a freeze, and the gate saw it as a pace of 60.33. So those waits count as no longer than the second longest round trip. That race's bystanders then stall 0.63%, for 0.46.

@@ -76,7 +76,7 @@ The model has no cap on words, so only the node's tests hold the mend of B.
 
 ## The cipher
 
-No fault was found, and "Encryption" in `docs/protocol.md` is true of the code.
+No fault was found, and "Encryption" in `docs/argument.md` is true of the code.
 
 | could a nonce repeat | |
 |---|---|

@@ -3,7 +3,7 @@
 **The problem.** When verdicts can't decide, the log used to say where each lost *stream* ends. Every voter could accept a different range of ends, by what it held. Nine attacks and twelve bugs came of
 that ([seals.md](seals.md), [attacks-on-the-roll.md](attacks-on-the-roll.md)), and each mend added a rule: backing, seals that cancel, odd rounds, one stream at a time, terms left behind and dockets.
 
-**Choice: everyone halts, and the log names one frame after which some seats are out.** All are stuck at a frame anyway, and more messages only ever allow more strikes. Section 8 of `docs/protocol.md` has the five rules.
+**Choice: everyone halts, and the log names one frame after which some seats are out.** All are stuck at a frame anyway, and more messages only ever allow more strikes. `docs/rules.md` has the rules.
 
 ## Should a peer halt on its own timer?
 

@@ -74,3 +74,7 @@ stalls 21%, and three steady seats take a longer delay, which the checker flags.
 draws lines for a race of eight, and twelve need about half as much again. A search of 150 was stopped after 13 minutes of CPU, with nothing printed.
 
 The lobby, the page and the league still make races of up to eight. The Python audit and the rig know only eight, and the model checks no larger race than it did.
+
+## The links of empty seats
+
+Each session had room for twelve links. As a link grew, four quiet sessions came to 1,097 KiB, over the 1,088 of `fuzz/tests/memory.rs`. With each link boxed they take 1,032.

@@ -10,7 +10,7 @@ We printed each peer's line at the moment that it went back, in all of them. Fou
 | An acknowledgement means that no strike is coming. | Peers that had halted acknowledged a backlog, and the naming came a moment later. | A report says how far its sender has decided, or that it has halted. |
 | Late answers from everyone are this line's fault. | The votes of a strike filled every line. Among three, both others were poor. | Nothing is measured during a strike. A juror that was late by itself tells nothing. |
 
-[The protocol](../docs/protocol.md#when-a-frame-goes-to-the-game) has the rule. A frame *stands* once enough others have decided it. Waiting for that always would cost a
+[The protocol](../docs/rules.md#when-a-frame-is-final) has the rule. A frame *stands* once enough others have decided it. Waiting for that always would cost a
 crossing in every frame, so a racer waits for it only while its answers are overdue. All the work was in *overdue*.
 
 ## What was tried

@@ -3,8 +3,8 @@
 **The problem.** Two quorums of five share two seats. So two friends could give each honest trio a ruling of its own, sign with both, and get two valid results.
 `scenarios/findings/both-metro.toml` did so in 39 races of 40 at `75363f0`, on a healthy network. Two friends in one race are the ordinary case of cheating.
 
-**Choice: keep five of eight, and let nobody decide while a dissent may still be on its way.** The rules are in section 7 of `docs/protocol.md`, and the argument in
-section 14. The same wait guards certificates.
+**Choice: keep five of eight, and let nobody decide while a dissent may still be on its way.** The rules are in `docs/rules.md`, and the argument in
+`docs/argument.md`. The same wait guards certificates.
 
 | option | against | |
 |---|---|---|

@@ -74,3 +74,8 @@ the better measure. The median spectator saw its first frame after 0.2 s. On `dr
 - A link named the roster's hash, which exists only once the race has begun, when its player has no hand free to share it. So there is a second kind, which names the player.
 
 After those, 330 races of `WATCHED=A..B cargo test -p skidline-watch whatever_befalls`, with four spectators each, had none that lacked the result or accused an honest feed.
+
+## A third of the idle time
+
+With release on holders, greedy spectators cost a racer on 500 kbit/s one or two refreshes, in the first frames where that was traced. In twelve races each, a feed of half of the idle time stalled a racer in 4, a third in none, and a quarter in 2.
+So it takes a third, which is 57 kbit/s there, for 71. A quarter was mostly fed twice as much, probably because the line then never shows that it is thin. So the margin is narrow, and the cause is not traced. A quarter for the first 3 s only was worse: 0.53%.

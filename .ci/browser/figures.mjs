@@ -48,7 +48,7 @@ export async function figures(kinds) {
   const settings = `--nofifo -d ${DELAY_MS / 2 + JITTER_MS / 4}+${JITTER_MS / 4} -l ${50 * LOSS}`;
   line("core", settings);
   const on = (index) => machine(index, line(`line${index}`, settings));
-  const host = native("host", ["host", "--no-relay", "--seconds", SECONDS], on(0));
+  const host = native("host", ["host", "--no-relay", "--input-delay=6", "--seconds", SECONDS], on(0));
   const [link, ticket] = [await host.says(/http:\S+#race=\S+/), await host.says(/skid1\S+/)];
   const seats = [{ kind: "ticket", player: host, pid: host.child.pid, bridge: "line0" }];
   for (const [index, kind] of kinds.entries()) {

@@ -22,7 +22,7 @@ export async function tabsAlone() {
   const [record, page] = [new Record(20, 3), await serve()];
   const tabs = await Promise.all(["Ann", "Bob", "Cy"].map(async (name) => Tab.open(name, await (name === "Cy" ? firefox() : chromium()), SMALL)));
   const [ann, bob, cy] = tabs;
-  await ann.enter(`${page}/#players=3&seconds=20&trace&bot`);
+  await ann.enter(`${page}/#players=3&seconds=20&delay=6&trace&bot`);
   const link = await ann.link();
   await Promise.all([bob, cy].map((tab) => tab.enter(`${link}&trace&bot`)));
   await Promise.all(tabs.map((tab) => tab.shows(300)));

@@ -33,7 +33,7 @@ export async function iceServers() {
   await tab.page.click("#start");
   await tab.reaches("over");
   assert.deepEqual(JSON.parse(JSON.parse(await tab.save("result")).statement).removed, []);
-  await guest.says(new RegExp(`can't use turns:${tls}: .*only UDP`));
+  await guest.says(new RegExp(`can't use turns:${tls}: it takes no connection`));
   await guest.says(/can't use stun:\[2001:db8::1\]:3478: .*IPv4/);
 }
 
@@ -89,6 +89,7 @@ export async function lobby() {
   await tab.page.select("#seconds", "30");
   await tab.page.click("#enter");
   const link = await tab.link();
+  await until("its lobby has been laid out", async () => /Send your friends/.test(await tab.text("#text")));
   await tab.page.click("#copy");
   assert.equal(await tab.text("#copy"), "Copied");
   native("नमस्ते", ["join", link]);
@@ -127,4 +128,17 @@ export async function upright() {
   await desk.reaches("over");
   assert(await desk.page.$("#save-replay:disabled"));
   assert.match(await desk.text("#replay-note"), /no replay.*no result/);
+}
+
+/** An upright phone has room for the standings of twelve, and its result has them all. */
+export async function twelve() {
+  const hosting = native("host", ["host", "--no-relay", "--players=2", "--seats=12", "--seconds=10"]);
+  const phone = await Tab.open("Phone", await chromium(), { ...PHONE, height: 720 });
+  await phone.enter(`${await hosting.says(/http:\S+#race=\S+/)}&bot`);
+  const fit = (rows) => rows.length > 0 && rows.map((it) => it.getBoundingClientRect().bottom <= document.getElementById("pad").getBoundingClientRect().top);
+  assert.deepEqual(await until("it has standings", () => phone.page.$$eval("#board li", fit)), Array(12).fill(true));
+  await phone.shoot("race");
+  await phone.reaches("over");
+  assert.match(await phone.text("#text"), /Result verified.* of 12/);
+  assert.equal((await phone.page.$$("#names li")).length, 12);
 }

@@ -7,10 +7,19 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nativeGuests, nextEvening, oldTabs, secondLobby, seenAgain } from "./afterwards.mjs";
 import { setClocks, sleepers } from "./clocks.mjs";
 import { figures } from "./figures.mjs";
+<<<<<<< HEAD
 import { gapStays, lateProof, rivalsGone, stuckDatabase, stuckRejoin, tabsAlone, thumb } from "./keeping.mjs";
 import { links } from "./links.mjs";
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+import { gapStays, tabsAlone, thumb } from "./keeping.mjs";
+=======
+import { hiddenAddress } from "./hiding.mjs";
+import { gapStays, tabsAlone, thumb } from "./keeping.mjs";
+import { league, leagueProof, leagueRecord } from "./league.mjs";
+import { company, fitted, party, regulars } from "./party.mjs";
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 import { Record } from "./record.mjs";
-import { iceServers, lobby, upright, waysOn, wrongFile } from "./screens.mjs";
+import { iceServers, lobby, twelve, upright, waysOn, wrongFile } from "./screens.mjs";
 import { leagueLinks, replays, sitDown, spectators } from "./watching.mjs";
 import { HERE, PHONE, Tab, chromium, firefox, home, machine, native, network, out, program, sh, skidline, until } from "./world.mjs";
 
@@ -43,7 +52,7 @@ function presses(record, seat, witness) {
 const tests = {
   /** Chromium, a phone, Firefox and native peers, through two reloads, a hidden tab, a crash of the host, and the death of the server. A spectator comes late. */
   async mixed() {
-    const [record, hosting] = [new Record(50), host(6, 50, ["--feed"])];
+    const [record, hosting] = [new Record(50), host(6, 50, ["--feed", "--input-delay=6"])];
     const [link, ticket] = [await hosting.says(LINK), await hosting.says(TICKET)];
     const [desk, phone, fox] = await Promise.all([
       chromium().then((it) => Tab.open("Desk", it, { width: 1024, height: 576 })),
@@ -104,7 +113,7 @@ const tests = {
     const open = async (_, index) => Tab.open(`Tab${index}`, await (index < 6 ? chromium() : firefox()), small);
     const tabs = await Promise.all(Array.from({ length: 8 }, open));
     const [first, leaver, ...rest] = tabs;
-    await first.enter(`${page}/#seconds=30&trace&bot`);
+    await first.enter(`${page}/#seconds=30&delay=6&trace&bot`);
     await first.reaches("lobby");
     const link = await first.page.$eval("#link", (it) => it.value);
     await Promise.all(tabs.slice(1).map((tab) => tab.enter(`${link}&trace&bot`)));
@@ -126,7 +135,7 @@ const tests = {
     const page = await program("serve", [skidline, "serve", `--ice=stun:${HERE}:3478`, `--ice=turn:ann:secret@${HERE}:3478`]).says(/http:\S+/);
     const open = async (kind, index) => Tab.open(kind, await chromium(home(index + 1, kind)), { width: 400, height: 300 });
     const tabs = await Promise.all(["cone", "symmetric"].map(open));
-    await tabs[0].enter(`${page}/#seconds=10&players=5&trace&bot`);
+    await tabs[0].enter(`${page}/#seconds=10&players=5&delay=6&trace&bot`);
     await tabs[0].reaches("lobby");
     const link = await tabs[0].page.$eval("#link", (it) => it.value);
     await tabs[1].enter(`${link}&trace&bot`);
@@ -157,6 +166,8 @@ const tests = {
     assert.equal(await hosting.says(/Result verified|No result/), "Result verified");
   },
 
+  hidden_address: hiddenAddress,
+
   async watching() {
     await replays(await spectators());
   },
@@ -168,7 +179,7 @@ const tests = {
     const page = await server.says(/http:\S+/);
     const small = { width: 400, height: 300 };
     const [fox, tab] = await Promise.all([firefox().then((it) => Tab.open("Fox", it, small)), chromium(machine(1)).then((it) => Tab.open("Desk", it, small))]);
-    await fox.enter(`${page}/#seconds=42&players=5&trace&bot`);
+    await fox.enter(`${page}/#seconds=42&players=5&delay=6&trace&bot`);
     await fox.reaches("lobby");
     const link = await fox.page.$eval("#link", (it) => it.value);
     await tab.enter(`${link}&trace&bot`);
@@ -538,10 +549,13 @@ const tests = {
     const quitter = native("Quitter", ["join", await stayer.page.$eval("#link", (it) => it.value)]);
     await stayer.shows(200);
     quitter.child.kill("SIGKILL");
-    await until("it is told", () => stayer.page.$eval("#text", (it) => it.textContent === "Too few in touch without Quitter"));
-    await stayer.leave();
-    // A leaver waits for a quorum as long as anyone else.
+    await until("it is told", () => stayer.page.$eval("#text", (it) => it.textContent.startsWith("Waiting for Quitter: ")));
+    await until("it may choose", () => stayer.page.$eval("#overdue", (it) => !it.hidden));
+    await stayer.page.screenshot({ path: `${out}/overdue.png` });
+    await stayer.page.click("#unranked");
+    await stayer.shows(300);
     await until("it is over", async () => (await stayer.state()).phase === "over", 130);
+    await until("it is no result", () => stayer.page.$eval("#text", (it) => it.textContent === "Unranked: this is no result"));
     for (const what of ["abandonment", "roster"]) fs.writeFileSync(`${out}/${what}.json`, await stayer.save(what));
     console.log(sh(`${skidline} verify --abandonment ${out}/abandonment.json --roster ${out}/roster.json`));
     const reason = await stayer.text("#text");
@@ -606,6 +620,7 @@ const tests = {
   wrong_file: wrongFile,
   lobby,
   upright,
+<<<<<<< HEAD
   ...links,
   missed_result: missedResult,
   hidden_finish: hiddenFinish,
@@ -616,10 +631,22 @@ const tests = {
   next_evening: nextEvening,
   old_tabs: oldTabs,
   second_lobby: secondLobby,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+  party,
+  regulars,
+  company,
+  fitted,
+  twelve,
+  league,
+  league_proof: leagueProof,
+  league_record: leagueRecord,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
   figures: () => figures(["ticket", "link", "link", "chromium", "chromium", "unpainted", "firefox"]),
   /** The same network with no browser: by WebRTC alone, and by iroh alone. */
   figures_of_links: () => figures(Array(7).fill("link")),
+  figures_of_a_tab: () => figures([...Array(6).fill("link"), "unpainted"]),
   figures_of_tickets: () => figures(Array(7).fill("ticket")),
 };
 

@@ -91,6 +91,12 @@ export function program(name, command, on) {
 /** Starts `skidline serve`, and gives the page's address. */
 export const serve = (...flags) => program("serve", [skidline, "serve", ...flags]).says(/http:\S+/);
 
+/** Starts coturn `on` the machine of that `number`. */
+export function relay(name, number, on, secret = "secret") {
+  const flags = `-c crates/webrtc/turnserver.conf -m 1 --no-tls --static-auth-secret ${secret} -L 198.51.100.1${number} -l stdout`;
+  return program(name, ["turnserver", ...flags.split(" "), "--pidfile", `${out}/${name}.pid`, "--db", `${out}/${name}.db`], on);
+}
+
 /** `skidline host` or `skidline join`, with a bot at the button. */
 export function native(name, words, on) {
   return program(name, [skidline, ...words, "--headless", "--trace", "--name", name, "--data", `${out}/${name}`], on);
@@ -117,8 +123,8 @@ export class Tab {
   static async open(name, browser, viewport = { width: 800, height: 450 }) {
     const page = await browser.newPage();
     await page.setViewport(viewport);
-    // Firefox counts a WebSocket that is refused or cut as one.
-    page.on("pageerror", (error) => assert(/ ws:\/\//.test(error.message), `${name}: ${error.stack}`));
+    // Firefox counts a WebSocket or a request that is refused or cut as one.
+    page.on("pageerror", (error) => assert(/ ws:\/\/|CORS request did not succeed/.test(error.message), `${name}: ${error.stack}`));
     page.on("console", (message) => fs.appendFileSync(`${out}/${name}.log`, `${message.text()}\n`));
     return Object.assign(new Tab(), { name, page, browser });
   }

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import fcntl
 import json
 import os
@@ -16,7 +17,7 @@ import sys
 import time
 
 from blake3 import blake3
-from visitor import ANSWER, FILLING, GATHERING, OFFER, START, Guest, Host, Spectator, Visitor, offer, sized, stun_check
+from visitor import ANSWER, CALLING, FILLING, GATHERING, OFFER, START, Guest, Host, Spectator, Visitor, offer, sized, stun_check
 from world import FOLLOW, LINK, OUT, SKIDLINE, TICKET, Program, host, network, player, processes, serve, until
 
 LONG_UFRAG = "x" * 200
@@ -796,6 +797,78 @@ async def a_host_shows_no_guest_other_names():
         await hosting.post(key, bytes([START]) + sized(f"{hosting.room}-1") + b"\1\5" + sized(build) + b"\0\3" + seats)
     for guest in guests:
         await guest.says("the host's card is not true")
+
+
+@test
+async def a_guest_that_keeps_its_share_of_the_seed_back_is_left_out_and_the_rest_are_told():
+    hosting = host("--players=3", "--seats=3", "--seconds=3")
+    guest = player("guest", "join", await hosting.says(TICKET))
+    await (await Guest(await hosting.says(LINK)).enter()).is_told(CALLING)
+    await guest.says("drawn the track 2 times")
+    await guest.says("Result verified.* 2 of 2")
+
+
+@test
+async def friends_chat_by_the_ticket_and_the_link_and_a_pipe_is_sent_to_nobody() -> None:
+    hosting = host("--seats=3", "--seconds=3", "--races=2", is_fitted=True)
+    keyboards, guests = {}, {}
+    for name, way in (("ann", TICKET), ("bob", LINK)):
+        keyboards[name], terminal = os.openpty()
+        flags = ["--headless", "--races=2", "--name", name, "--data", OUT / name]
+        guests[name] = Program(name, SKIDLINE, "join", await hosting.says(way), *flags, stdin=terminal)
+    everyone = [hosting, *guests.values()]
+    for name, keyboard in keyboards.items():
+        # Nothing tells a terminal when the others are linked.
+        async with asyncio.timeout(60):
+            while not all(f"<{name}> hello" in it.text() for it in everyone):
+                os.write(keyboard, b"hello\n")
+                await asyncio.sleep(1)
+    hosting.stdin.write(b"secret")
+    hosting.press_enter()
+    for racer in everyone:
+        await racer.says("(?s)Result verified.*Result verified")
+    [delays] = {tuple(re.findall(r"input delay is (\d+)", it.text())) for it in everyone}
+    assert min(delays) < "6", "neither race was fitted to one machine"
+    assert not any("secret" in it.text() for it in everyone)
+
+
+@test
+async def a_guest_rejoins_with_the_input_delay_of_its_card() -> None:
+    hosting = player("host", "host", "--no-relay", "--no-link", "--players=2", "--seats=4", "--seconds=200", "--input-delay=3")
+    ticket = await hosting.says(TICKET)
+    guest = player("guest", "join", ticket)
+    await guest.says("Racing")
+    guest.crash()
+    await player("again", "join", ticket, data="guest").says("(?s)input delay is 3 frames.*Racing")
+
+
+@test
+async def one_who_knows_only_the_rooms_name_gets_no_link_in_the_lobby() -> None:
+    guest = await Guest(await host().says(LINK)).enter()
+    await guest.describe(guest.host, OFFER, os.urandom(8), offer("ufrag"))
+    with contextlib.suppress(TimeoutError):
+        assert not await guest.read(ANSWER, seconds=3), "it has the host's address"
+    await guest.is_told(GATHERING)
+    await guest.read(OFFER)
+
+
+@test
+async def twelve_race_by_the_ticket_and_the_link():
+    hosting = host("--players=10", "--seats=12", "--seconds=3")
+    ways = [await hosting.says(TICKET)] * 7 + [await hosting.says(LINK)] * 2
+    for racer in [hosting, *(player(f"guest{at}", "join", way) for at, way in enumerate(ways))]:
+        await racer.says("Result verified.* of 12")
+
+
+@test
+async def heavy_loss_as_connections_open_aborts_nobody() -> None:
+    nft("table inet loss { chain in { type filter hook input priority 0; meta l4proto udp numgen random mod 10 < 3 drop; }; }")
+    hosts = [player(f"host{at}", "host", "--no-relay", "--no-link", "--players=6", "--seats=6") for at in range(4)]
+    tickets = [await it.says(TICKET) for it in hosts]
+    guests = [player(f"guest{at}", "join", ticket) for at, ticket in enumerate(tickets * 5)]
+    await until("a race is on", lambda: any("Racing" in it.text() for it in guests))
+    await asyncio.sleep(10)
+    assert not [it.name for it in hosts + guests if "panicked" in it.text()]
 
 
 @test

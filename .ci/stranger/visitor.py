@@ -1,4 +1,4 @@
-"""A client of the introducer that says whatever a test wants. The formats are those of crates/webrtc and crates/lobby."""
+"""A client of the introducer that says whatever a test wants. The formats are those of crates/webrtc, crates/lobby and crates/party."""
 
 import asyncio
 import base64
@@ -13,7 +13,7 @@ import websockets
 from blake3 import blake3
 
 OFFER, ANSWER, MAIL = range(3)
-REFUSED, GATHERING, FILLING, START = range(4)
+REFUSED, GATHERING, FILLING, START, CLOSED, CALLING = range(6)
 
 
 def sized(data):
@@ -91,6 +91,7 @@ class Guest(Visitor):
         server, code = link.split("/#race=")
         body = base64.b32hexdecode(code.upper() + "=" * (-len(code) % 8))
         self.secret, self.host, self.life = body[:16], body[16:48], os.urandom(8)
+        self.share, self.vouch = os.urandom(32), b"\0"
         super().__init__(server, room_of(self.secret))
 
     async def enter(self):
@@ -101,10 +102,21 @@ class Guest(Visitor):
 
     def hello(self, name):
         word = blake3(self.secret + self.key, derive_key_context="skidline lobby pass").digest()
-        return self.version + word + sized(name) + b"\0" + self.key + b"\0" + self.life + b"\0"
+        pledge = self.life + blake3(self.share, derive_key_context="skidline party commitment").digest()
+        return self.version + word + sized(name) + b"\0" + self.key + b"\0" + self.life + b"\0" + pledge + self.vouch
 
     async def is_told(self, notice):
-        return await self.ask(self.host, self.hello("stranger"), lambda it: it[0] == notice)
+        """It vouches for whatever it is called to on the way."""
+        heard = None
+
+        def is_news(told):
+            return told[0] == notice or told[0] == CALLING and told != heard
+
+        while (heard := await self.ask(self.host, self.hello("stranger"), is_news))[0] != notice:
+            protocol = bytes([int(self.version.split()[-1])])
+            call = blake3(protocol + heard[1:], derive_key_context="skidline party call").digest()
+            self.vouch = b"\1" + self.share + self.signer.sign(b"skidline/vouch/1" + call).signature
+        return heard
 
 
 class Host(Visitor):
@@ -120,7 +132,7 @@ class Host(Visitor):
         key, letter = await self.read()
         version, rest = unsize(letter)
         name, rest = unsize(rest[32:])
-        return key, version.decode(), name.decode(), rest[:-1]
+        return key, version.decode(), name.decode(), rest[:42]
 
 
 class Spectator(Visitor):

@@ -43,10 +43,10 @@ def processes(word):
 class Program(subprocess.Popen):
     """Its output is in NAME.log."""
 
-    def __init__(self, name, *words, **more):
+    def __init__(self, name, *words, stdin=subprocess.PIPE, **more):
         self.name, self.log = name, OUT / f"{name}.log"
         with self.log.open("w") as log:
-            super().__init__([*map(str, words)], stdin=subprocess.PIPE, stdout=log, stderr=log, **more)
+            super().__init__([*map(str, words)], stdin=stdin, stdout=log, stderr=log, **more)
 
     def text(self):
         return self.log.read_text(errors="replace")
@@ -69,14 +69,17 @@ class Program(subprocess.Popen):
         self.wait()
 
 
-def player(name, *words, data=None, called=None):
+def player(name, *words, data=None, called=None, is_fitted=False):
     """`name` is its log's. With the `data` of an earlier process it is that player again, unless it is `called` something else."""
+    # A fitted input delay would depend on how busy this machine is.
+    if words[0] == "host" and not is_fitted and "--input-delay" not in str(words):
+        words += ("--input-delay=6",)
     return Program(name, SKIDLINE, *words, "--headless", "--name", called or data or name, "--data", OUT / (data or name))
 
 
-def host(*flags):
+def host(*flags, **more):
     """With a server of its own, and no relay."""
-    return player("host", "host", "--no-relay", "--listen=127.0.0.1:0", "--page", OUT / "page", *flags)
+    return player("host", "host", "--no-relay", "--listen=127.0.0.1:0", "--page", OUT / "page", *flags, **more)
 
 
 async def serve(**more):

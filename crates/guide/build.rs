@@ -14,15 +14,35 @@ fn main() -> io::Result<()> {
     };
     fs::write(out.join("webrtc.rs"), borrowed(3) + &webrtc[0])?;
     fs::write(out.join("page.rs"), borrowed(2) + &webrtc[1])?;
+    fs::write(out.join("iroh.rs"), borrowed(3) + &blocks("../iroh/README.md")?[0])?;
+    fs::write(out.join("watched.rs"), borrowed(3) + &blocks("../../docs/watching.md")?[0])?;
+    let party = blocks("../../docs/party.md")?;
+    fs::write(out.join("party.rs"), borrowed(2) + &party[..2].concat())?;
+    fs::write(out.join("party_page.rs"), borrowed(2) + &party[2])?;
+    let hiding = blocks("../../docs/responsive.md")?;
+    let game = insert(&guide[..2].concat(), "impl Game for", &hiding[0]);
+    let race = guide[3].replace("Config::default()", "Config::responsive()");
+    let race = race.replace("socket, data)", "socket, data.with_trace())");
+    fs::write(out.join("responsive.rs"), game + &hiding[1] + &race)?;
     let (unranked, ranked) = guide.split_at(4);
     let guide = unranked.concat();
     // The league and the lab have the guide's game, and each a `main` of its own.
     let renamed = guide.replace("fn main(", "fn race_over_udp(");
     let lab = renamed.clone() + &blocks("../../docs/lab.md")?.concat();
-    fs::write(out.join("ranked.rs"), renamed + &ranked.concat())?;
+    let desync = blocks("../../docs/desyncs.md")?;
+    let with_bug = insert(&insert(&renamed, "impl Game for", &desync[0]), "fn step(", &desync[1]);
+    fs::write(out.join("desync.rs"), with_bug + &desync[2])?;
+    fs::write(out.join("unranked.rs"), &renamed)?;
+    fs::write(out.join("member.rs"), renamed + &ranked.concat())?;
     fs::write(out.join("readme.rs"), blocks("../../README.md")?.concat())?;
     fs::write(out.join("guide.rs"), guide)?;
     fs::write(out.join("lab.rs"), lab)
+}
+
+/// `program`, with `code` after the line that has `place`.
+fn insert(program: &str, place: &str, code: &str) -> String {
+    let line = program.lines().find(|line| line.contains(place)).expect("the guide has it");
+    program.replace(line, &format!("{line}\n{code}"))
 }
 
 fn blocks(page: &str) -> io::Result<Vec<String>> {

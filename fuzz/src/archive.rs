@@ -108,8 +108,8 @@ impl Forger<'_> {
         let (frame, out, terms) = (self.frame(), self.byte(), self.terms());
         match self.byte() % 2 {
             0 => self.rule(
-                json!({ "strike": { "after": frame, "out": out } }),
-                encode(&(2u8, frame, out)),
+                json!({ "strike": { "after": frame, "out": out, "kept": out % 3, "short": 0 } }),
+                encode(&(2u8, frame, out, out % 3, 0u8)),
             ),
             _ => self.rule(
                 json!({ "resume": { "frame": frame, "terms": terms } }),

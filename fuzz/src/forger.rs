@@ -4,7 +4,7 @@ mod draw;
 
 use skidline_sync::wire::{
     Cell, Chain, Claim, Header, LinkKey, MIN_RUN, Mark, Message, Packet, Part, Run, STAMP_US,
-    Sequel, Signable, Signed, SigningContext, Span, Term, append, claimed_sender, encode,
+    Sequel, Signable, Signed, SigningContext, Span, Term, append, claimed_sender,
 };
 use skidline_sync::{Bytes, Frame, Life, Seat, SecretKey};
 
@@ -31,7 +31,10 @@ pub fn gossip(message: Message) -> Part {
 
 impl Liar {
     pub fn new(table: &Table) -> Liar {
-        let seat = table.liar();
+        Liar::in_seat(table, table.liar())
+    }
+
+    pub fn in_seat(table: &Table, seat: Seat) -> Liar {
         let (key, context) = (key(seat), table.sessions[0].node().insight().context.clone());
         let pair = |peer| LinkKey::pair(&context, &key, seat, peer);
         let links = table.roster.seats().iter().filter_map(pair).collect();
@@ -122,8 +125,9 @@ impl Liar {
     }
 
     pub fn tell_everyone(&mut self, table: &mut Table, part: &Part) {
+        assert!(!part.packed().is_empty(), "the wire has no room for {part:?}");
         for to in table.roster.seats().without(self.seat) {
-            self.send(table, to, &encode(part));
+            self.send(table, to, &part.packed());
         }
     }
 

@@ -1,7 +1,6 @@
 //! One seat does its worst in a live race, which is then run to its end and held to the promises.
 
 use arbitrary::Unstructured;
-use skidline_sync::wire::{Part, encode};
 use skidline_sync::{Bytes, Ending, Outcome, Seats};
 
 use crate::forger::{Draw, Kind, Liar};
@@ -19,8 +18,6 @@ pub fn play(script: &[u8]) {
         match Kind::ALL.get(step) {
             Some(&kind) => {
                 let part = Draw { bytes: &mut script, table: &table, liar: &liar }.part(kind);
-                let plain = Part::unpack(&part).filter(|_| choice >= 192);
-                let part = plain.map(|(part, _)| encode(&part)).unwrap_or(part);
                 let victims = table.roster.seats().filter(|to| detail >> to.index() & 1 == 0);
                 victims.iter().for_each(|to| liar.send(&mut table, to, &part));
             }

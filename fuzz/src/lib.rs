@@ -9,6 +9,7 @@ pub mod forger;
 mod game;
 pub mod hostile;
 pub mod lobby;
+pub mod party;
 pub mod results;
 pub mod stranger;
 mod table;

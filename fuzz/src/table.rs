@@ -108,11 +108,14 @@ impl Table {
             Phase::Racing | Phase::Halted | Phase::Rejoining => table.run_to(Frame(110)),
         }
         if phase == Phase::Halted {
-            table.dead = Seats::NONE.with(seat(1)).with(seat(2));
+            // Verdicts would drop two. The third is back as soon as the rest have halted.
+            let dead = Seats::NONE.with(seat(1)).with(seat(2));
+            table.dead = dead.with(seat(3));
             let ear = Liar::new(&table);
             let is_halt =
                 |part: &Part| matches!(part, Part::Gossip(it) if matches!(**it, Message::Halt(_)));
             table.run_until(|table| ear.overheard(table).iter().any(is_halt));
+            table.dead = dead;
         }
         if phase == Phase::Rejoining {
             table.dead.insert(seat(1));

@@ -70,7 +70,10 @@ pub fn play(script: &[u8]) -> bool {
     world.run(5);
     world.has_heard[0] = false;
     world.boards[FRIEND].send(now(), &key(VICTIM).public(), GREETING);
+    world.boards[FRIEND].send_for_race(now(), &key(VICTIM).public(), GREETING);
     world.run(2);
+    let mut bare = std::iter::from_fn(|| world.boards[VICTIM].context.inbox.pop());
+    assert!(bare.any(|it| it.datagram() == GREETING), "the honest link carries no race");
     assert!(world.has_heard[0], "the honest link carries no more");
     world.has_heard[1]
 }
@@ -130,7 +133,11 @@ impl World {
             _ => {}
         }
         let offer = self.offer.take();
-        let Some(sdp) = self.rival.begin(offer.as_ref().map(|it| &*it.sdp)) else { return Ok(()) };
+        let (is_native, has_dtls_13): (bool, bool) = script.arbitrary()?;
+        let Some(mut sdp) = self.rival.begin(offer.as_ref().map(|it| &*it.sdp), has_dtls_13) else {
+            return Ok(());
+        };
+        sdp += if is_native { "a=skidline-bare:1\r\n" } else { "" };
         let sdp = damage::text(script, &sdp, "\r\n", &LINES)?;
         let body = match offer {
             Some(Description { attempt, .. }) => Body::Answer(Description { attempt, sdp }),
@@ -145,6 +152,7 @@ impl World {
     fn run(&mut self, beats: usize) {
         for _ in 0..beats {
             pass(BEAT);
+            self.boards[VICTIM].send_for_race(now(), &key(RIVAL).public(), b"race");
             for own in [VICTIM, FRIEND] {
                 self.boards[own].handle_time(instant());
                 self.boards[own].poll_outbox().iter().for_each(|it| self.post(it));
@@ -193,7 +201,7 @@ impl World {
 
     fn deliver(&mut self, from: SocketAddr, to: SocketAddr, datagram: &[u8]) {
         match [VICTIM, FRIEND].into_iter().find(|&it| self.address(it) == to) {
-            Some(own) => self.boards[own].handle_datagram(from, to, datagram),
+            Some(own) => self.boards[own].handle_datagram(now(), from, to, datagram),
             None if to == rival::ADDRESS => self.rival.handle_datagram(from, datagram),
             None => {}
         }

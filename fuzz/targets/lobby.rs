@@ -2,4 +2,6 @@
 
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|script: &[u8]| skidline_fuzz::lobby::play(script));
+libfuzzer_sys::fuzz_target!(|script: &[u8]| {
+    skidline_fuzz::lobby::play(script);
+});

@@ -6,7 +6,7 @@ use arbitrary::Unstructured;
 use skidline_fuzz::forger::{Draw, Kind, Liar};
 use skidline_fuzz::results::Genuine;
 use skidline_fuzz::{Phase, Table, archive, hostile, stranger};
-use skidline_sync::wire::{Cell, Insight, MAX_RUN, Mark, Part, Report, Stance, encode};
+use skidline_sync::wire::{Cell, Insight, MAX_RUN, Mark, Part, Report, Stance, append};
 use skidline_sync::{Bytes, Ending, Frame, Seat, Seats};
 
 fn result(table: &mut Table) -> String {
@@ -65,7 +65,7 @@ fn a_cheater_cannot_stop_one_peer_with_a_proof_too_long_to_pass_on() {
         let claim = Part::Inputs(liar.claim(0, last, &[(value, 1); MAX_RUN as usize], 0));
         match value {
             u64::MAX => liar.tell_everyone(&mut table, &claim),
-            _ => liar.send(&mut table, Seat::new(2).unwrap(), &encode(&claim)),
+            _ => liar.send(&mut table, Seat::new(2).unwrap(), &claim.packed()),
         }
     }
     table.finish();
@@ -168,8 +168,62 @@ fn a_seat_that_leaves_in_the_countdown_does_not_deadlock_the_race() {
         let cell = Cell { value: 0, mark: Mark { stance: Stance::Leaving, ..Mark::default() } };
         let farewell = Part::Inputs(liar.continuation(&table, cell, 16));
         // The others hear of it only by relay.
-        liar.send(&mut table, Seat::new(0).unwrap(), &encode(&farewell));
+        liar.send(&mut table, Seat::new(0).unwrap(), &farewell.packed());
         table.finish();
         hostile::judge(&table, Phase::Countdown);
     }
+}
+
+/// Three of eight lie, and then fall silent. Two send one frame's inputs late, and sit on the verdicts that would decide it.
+/// The third completes the drop of one of those for the seats that are `shown` so, and tells the rest that it had it.
+fn after_a_verdict_on_an_undecided_frame(shown: Seats) -> Table {
+    // Past the first seconds, in which each stream has a second path.
+    let mut table = Table::new("undecided", 8, Frame(1400));
+    table.run_to(Frame(1000));
+    let gang = [5, 6, 7].map(|it| Seat::new(it).unwrap());
+    let ([forker, open, late], honest) = (gang, Seats::first(5));
+    let mut liars = gang.map(|it| Liar::in_seat(&table, it));
+    table.dead = Seats::from_iter(gang);
+    table.step();
+    let signed = liars.each_ref().map(|it| it.newest(&table));
+    let stuck = signed[0].1 + 10;
+    for ahead in -9..=24 {
+        for (liar, (term, held, older)) in liars.iter_mut().zip(&signed) {
+            let is_late = liar.seat != forker && (0..16).contains(&ahead);
+            let (last, frames) = match () {
+                () if is_late => (stuck - 1, 8),
+                () => (stuck + ahead, if liar.seat == forker || ahead < 0 { 8 } else { 30 }),
+            };
+            for to in honest {
+                let (mut spans, mut marks) = (Vec::new(), Vec::new());
+                for frame in (0..frames).map(|back| last - back) {
+                    let Cell { value, mut mark } = older[(*held - frame).max(0) as usize];
+                    if frame >= stuck {
+                        mark.deadlines.set(open, 30);
+                        mark.deadlines.set(late, if liar.seat == forker { 2 } else { 30 });
+                    }
+                    if liar.seat == forker && frame == stuck + 2 && shown.contains(to) {
+                        mark.lacked.insert(late);
+                    }
+                    append(&mut spans, value);
+                    append(&mut marks, mark);
+                }
+                let claim = Part::Inputs(liar.run(*term, last, spans, marks, 0));
+                liar.send(&mut table, to, &claim.packed());
+            }
+        }
+        table.step();
+    }
+    table.finish();
+    table
+}
+
+/// No digest covers such a verdict, and it decides whether a strike may keep the frame.
+#[test]
+fn a_forked_verdict_on_a_frame_that_nobody_can_decide_leaves_a_result() {
+    let has_result = |shown| {
+        let table = after_a_verdict_on_an_undecided_frame(Seats::first(shown));
+        table.honest().all(|it| it.ending().and_then(Ending::result).is_some())
+    };
+    assert_eq!([0, 5, 2].map(has_result), [true; 3]);
 }

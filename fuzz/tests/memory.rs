@@ -4,7 +4,7 @@ use arbitrary::Unstructured;
 use peak_alloc::PeakAlloc;
 use skidline_fuzz::forger::{Draw, Kind, Liar};
 use skidline_fuzz::{Table, stranger};
-use skidline_sync::wire::{Part, Span, encode};
+use skidline_sync::wire::{Part, Span};
 use skidline_sync::{Frame, Seat};
 
 #[global_allocator]
@@ -65,13 +65,13 @@ fn no_flood_makes_a_session_keep_growing() {
         let marks =
             (0..MOST_MARKS).map(|back| Span { value: cell(back).mark, frames: 1 }).collect();
         let claim = liar.run(0, last, vec![Span { value: 0, frames: MOST_MARKS as u8 }], marks, 0);
-        liar.send(table, to, &encode(&Part::Inputs(claim)));
+        liar.send(table, to, &Part::Inputs(claim).packed());
     });
     let (held, shown) =
         (table.sessions[0].node().insight().streams.held(), table.sessions[0].screen().unwrap().0);
     assert!(shown.0 > 2000 && held[table.liar()] - shown > 3500, "the runs were not taken");
     let (quiet @ [_, calm], _) = peaks(|_, _, _| {});
-    // The other ceilings stand on this one, so it needs a limit of its own. Over half is the rolls
+    // The other ceilings stand on this one, so it needs a limit of its own. A quarter is the rolls
     // of the last three seconds.
     let mut faults = excesses("no flood", quiet, 1088 * KIB);
     faults.extend(excesses("runs far ahead", hoard, calm + 5120 * KIB));

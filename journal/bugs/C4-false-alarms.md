@@ -79,7 +79,7 @@ The browser test `browsers_only` once flagged a removal after 9.6 s. The tab had
 None.
 
 One more was listed here, a leaver that stayed on beside a hung game and was flagged as not removed. The checker was right: that was [W20](W20-quit-while-out.md).
-So it was about `three-liars-and-a-leaver`, as a second reader showed: that is [R3](R3-polite-leave-costs-the-result.md).
+So it was about `three-liars-and-a-leaver`, as a second check showed: that is [R3](R3-polite-leave-costs-the-result.md).
 
 ## One thread at 133 ms
 The checker now allows a lone far seat its longer delay, with a one-thread game's wait for a refresh. So `one-thread-at-133-ms` is no longer flagged, and is a row of the table.

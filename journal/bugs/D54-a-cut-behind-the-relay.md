@@ -23,6 +23,10 @@ On other systems, a [detour](../detours.md) goes round the forgotten connection.
 With a relay 150 ms away each way, a cut of 9.5 s can remove the player. A detour needs no QUIC handshake, but TCP, the relay's login and the first datagram still take longer than what is left of the window.
 `a_player_far_from_its_relay_outlasts_an_outage` in `.ci/strangers` is expected to fail. It once passed under load, since a slow strike opened the window late. So it also demands that the seat is heard within 0.7 s.
 
+No change to the proxy's dialling can pass the first test. It allows 0.7 s at a round trip of 0.3 s, and a new connection needs one each for TCP, the upgrade and the login before any datagram: 0.9 s even with no TLS.
+The old connection would have to resend sooner, and the relay's end of it too. The second needs `TCP_MAXRT` on Windows and `TCP_RXT_CONNDROPTIME` on macOS, and no test here runs on either system's TCP.
+A race over [ICE](../ice.md) reaches its relays by UDP, and has no connection to make anew.
+
 ## Tests
 `outage` and `forgotten` in `.ci/nat`, and `a_lookup_that_is_never_answered_delays_no_dial` and `strangers_push_out_only_each_other` in `tunnel.rs`.
 `a_player_whose_router_forgets_its_relay_comes_back_on_any_system` in `.ci/strangers` takes Linux's timeout away. It used to demand that the old connection is closed within 9 s, and now that the seat races again by then.

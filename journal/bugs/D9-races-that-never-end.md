@@ -9,7 +9,7 @@ Liars held a stopped race for hours. A flooded one crawled on for minutes. An ev
 Rounds of a ruling were free of the clock that gives up, at every height. Any checkpoint restored all patience, and so did frames that had been settled before. A peer's own vote for a padded ruling was declined, and signed again.
 
 ## Fix
-The free rounds are deleted. Only a new frame restores patience, by an eighth of a second, and none does while more differ than can be liars and no state has a quorum. So [every peer ends](../../docs/protocol.md#the-race-ends)
+The free rounds are deleted. Only a new frame restores patience, by an eighth of a second, and none does while more differ than can be liars and no state has a quorum. So [every peer ends](../../docs/argument.md#the-race-ends)
 within a stated time. A polka for a padded ruling is declined.
 
 ## Tests

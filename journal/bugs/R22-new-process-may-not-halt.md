@@ -17,6 +17,9 @@ Among three it needs both others, so one is enough. The search met that: a seat 
 
 Since [W40](W40-a-restart-undoes-a-settled-frame.md) such a process gives no word either, and racing on doesn't free it. Signed words now do, through a relay.
 
+It can also keep a second restart out (`a-restart-loses-its-second-link`). Among three, the first new process does not hear the second, so it votes to admit that only once it has signed that it saw its seat put out.
+That takes a strike, and so the first one's halt. The halt is barred for safety, and the vote so that a replayed request can't put out a live process. A presence that has decided up to its seat's last cell might do as well, which was not tried.
+
 ## Tests
 R22 in `crates/lab/tests/bugs/known_issues.rs`, which is expected to fail.
 

@@ -26,3 +26,7 @@ Leaving a race that has no quorum takes a minute, and not 20 s, also if the caus
 
 ## What failed
 A leaver can't tell a dead rival from a paused one, so no rule keeps both the 20 s and the result.
+
+## A leaver counted new processes as spare
+A leaver goes after 2 s if more than a quorum of others race. It counted new processes that had yet to pass their last life's word. Those give no word, and may need the leaver's to get there.
+With three such among eight, no frame became final again, and seven players had no result (`a-leaver-beside-three-new-processes`). It now leaves out those who report `is_partial`: 11 races of 60 had no result before, and none after.

@@ -41,3 +41,15 @@ On 160 other seeds `long-backlog-on-a-narrow-line` failed 9 times, where version
 | **32 kB, and a fifth of the line** | 0 of 240 | 4,189 / 5,051 | 0.023% |
 
 The last is kept. One who only pretends to be behind still gets 32 kbit/s after that burst. These are the seeds that it was chosen on. On a fresh one 60 of 60 held, with 0.057% dropped.
+
+## The backlog that was not needed
+Later changes of timing had that row fail again, on 4 seeds of 80. Its two seats restart a second before the first checkpoint, so they load the starting state.
+In the race that was traced, checkpoint 600 was certified 1.7 s after the restart. The seat went on fetching the inputs that led to it for 2.7 s more, since it was not 12 s behind.
+A peer that is out, and has settled nothing since it loaded the newest snapshot, now takes a newer one of up to 32 KiB if its history is over 4 s short of that. With the default interval it did so already.
+
+| 80 other races, of seed 4711 | fail | rejoin, median / worst | inputs dropped |
+|---|---|---|---|
+| before | 1 | 4,381 / 5,533 ms | 0.088% |
+| now | 0 | 2,344 / 3,060 ms | 0.088% |
+
+The backlog itself comes no faster. A peer that kept its state, or whose game has a bigger one, [still waits for it](R7-kept-on-the-bench.md).

@@ -1,3 +1,4 @@
+<<<<<<< HEAD
 # R82. Leaving can block a game for over a minute
 
 **State:** open. **Found by:** a tester.
@@ -20,3 +21,17 @@ A `Drop` for `Session` would forbid that move, and so break programs of the last
 
 ## Cost
 None.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+# R82. A deserted duellist could not leave for a minute
+
+**State:** fixed. **Found by:** a tester.
+
+[lost-quorum](../lost-quorum.md) has the cause, the mend and its argument.
+
+## Tests
+R82 in `crates/lab/tests/bugs/table.rs`, and `crates/sync/tests/session/holdup.rs`.
+
+## Cost
+A rival who comes back after its window may find the other gone. It then has a record, where it had a win.
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)

@@ -17,7 +17,7 @@ Those who stay keep the promise, and not those who go. Resignations and the free
 - Meanwhile it admits no new process, which would know nothing of this. One that comes sooner takes the wait over from the others' reports, in the place of a field that nobody read any more.
 - A lobby waits afresh for each seat that comes.
 
-[The argument](../../docs/protocol.md#removals) has it in full. One who gives up in a lobby before the others have come at all still counts as a no-show. A roster with no first lives had one more hole:
+[The argument](../../docs/argument.md#removals) has it in full. One who gives up in a lobby before the others have come at all still counts as a no-show. A roster with no first lives had one more hole:
 seats that were launched for a fourth time just as the first comer gave up could start without it. Such rosters are [no longer raced](W1-a-race-is-run-twice.md).
 
 ## Tests

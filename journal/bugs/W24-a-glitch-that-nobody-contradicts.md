@@ -49,7 +49,13 @@ These are medians of 4 such duels.
 From 2 ms there is only the first rerun, which is what stalls the last row.
 
 With 7 ms, one glitch among three now suspends its seat for about 4 s, on a loaded machine with 2 ms too, and for 2 s with 4.9 ms at 30 Hz and a state of 40 kB. With 7 ms a seat that stays divergent is suspended where it was removed, and in 8 of 8 was not removed in the 15 s that were left. All had a result.
+<<<<<<< HEAD
 `glitch-with-slow-physics-among-three` shows the first, and is expected to fail. The second is fixed (`divergent-with-slow-physics-among-three`). The seat took every repair to be pressing, and played again from its last sound state, ever further behind. One that is out now fetches, and so casts the two wrong votes that remove it.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+`glitch-with-slow-physics-among-three` and `divergent-with-slow-physics-among-three` show those two, and are expected to fail.
+=======
+`glitch-with-slow-physics-among-three` and `divergent-with-slow-physics-among-three` show those two. The first is expected to fail. The second is removed on 20 seeds of 20 since a wrong state is disowned at once (below).
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 Beside a liar that never votes, 1 ms of physics is enough to suspend a seat for one glitch: 4 of 4 real races, and none before. A tester found that last, and it is not traced. `a-slow-repair-beside-a-liar-of-three` is expected to fail.
 
 ## What failed
@@ -58,7 +64,14 @@ A tester broke the first form twice. The seat found its glitch and then waited f
 Another tester broke the second, in 7 of 20 real races. A duellist voted on the last frame just before its rival's leave was recorded, and that vote was then all that the finish asked for (`glitch-and-a-leave-at-the-finish`).
 
 Among three, a suspended seat that stayed divergent was at first never removed ([W12](W12-divergent-while-suspended.md)): it repaired before its rerun let it vote. To have the repair wait for the vote starved a seat with slow physics of both.
-It now repairs at once, and casts the wrong vote 2D later, when the others have the true certificate (`divergent-watcher-of-three`).
+It then repaired at once, and cast the wrong vote later, when the others had the true certificate (`divergent-watcher-of-three`). The text said 2D later and the code D, and neither is safe.
+The liar can add its own vote at any time. It then has a valid certificate of a wrong state, with fair standings, to offer a new process or to put in a record for a league. It can also keep its true vote from the sound seat, by filling its places there.
+So the seat now votes at once for a fixed *disowned* state, which counts as wrong and makes no certificate, and the wait is gone.
+`a_wrong_watcher_among_three_signs_nothing_that_a_liar_can_make_a_certificate_of` made such a certificate before. No whole race has shown it, and the model has no watchers' votes.
+
+A change of timing later failed that row on 1 seed of 20, through an older hole. The seat cast five wrong votes, but was twice let back in, for 44 and 22 frames, and only votes since its last suspension counted.
+Its vote on 840 came during the second return, which was too short to have a mark compared. The count now goes on across a return in which the seat raced at no checkpoint (`policy/signing.rs::watching_since`).
+Both votes are then still on frames that it only watched, so the guard of W12 against one glitch making both applies as before.
 
 A third tester broke that twice. A vote that was kept back no longer showed the sound seat that the inputs were the same, so that seat feared a fork, fell silent and was suspended: 6 of 6 real races. Among three, a seat's word on those inputs now does as well
 (`a-glitch-and-no-votes-among-three`, 20 seeds of 20 before). And a repair that ran on to the finish skipped its pause (`last-player-wrong-across-the-last-checkpoint`, 15 of 20).

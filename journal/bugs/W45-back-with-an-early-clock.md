@@ -12,6 +12,8 @@ A juror is lenient while half of the others are later than usual, but it had got
 ## Fix
 A suspended seat takes the queue that it has measured on its way out off the round trip (`policy/pacing.rs::steering`).
 
+The round trip is smoothed and the queue is not. So as the queue drained, the difference was up to 400 ms too long, and the clock jumped early just before the readmission, on 15 seeds of 24. The smoothed value is now never over a frame above the last sample.
+
 A process that starts behind the queue has never seen it empty, and can't tell it from distance. So a seat that is out, or has been back for under 4 s, also takes any stream for late that is over 10 frames old and beyond the other jurors' deadline, however usual (`attendance/witness.rs::is_crowded`).
 
 | races of 100 that were flagged, with a spike on seat 0 every 2 s | before | the first alone | both, at a bound of 20 frames, in 200 |

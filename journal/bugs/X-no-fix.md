@@ -8,7 +8,7 @@ Each has a test in `crates/lab/tests/bugs/known_issues.rs` that is expected to f
 |---|---|---|
 | X1 | Two keys of eight, or one of three, and a cut between the honest seats give two results | A result takes a majority. Two majorities of eight share only two seats, and of three only one. Each side can't tell the cut from a crash |
 | X2 | Four of seven, or three of five, get no result | Two such majorities share one seat, so one liar and a cut would give two results |
-| X3 | Half of the seats restart at once, and there is no result | Four honest seats and a liar finish while three are cut off. The four restart with old disks, and the liar says that it was cut off too. Nobody honest can tell that from four plain restarts, so whatever rescues those gives a second result here. A trial for the duel let a cheat do the same. Restarts a second apart can add up to this too: admissions pile up until half of the seats have no vote (the rig's `rolling-1s`). That admissions are so slow (a split round costs about 1 s) is not proved to be unavoidable |
+| X3 | Half of the seats restart at once, and there is no result | Four honest seats and a liar finish while three are cut off. The four restart with old disks, and the liar says that it was cut off too. Nobody honest can tell that from four plain restarts, so whatever rescues those gives a second result here. A trial for the duel let a cheat do the same. So did [a vote that outlives its process](../will.md). [Restarts in turn](../restarts-in-turn.md) come to this only if each has under about a second in which to be let in |
 | X4 | Far from everyone, the lag is over 6 frames | See [W4](W4-settled-frames-undone.md): with 2 frames of rollback, it is at least a round trip less those |
 | X5 | Liars and cut-off seats that are together over half of the members, with two liars or more, or one among three, can undo settled frames | The same: too few honest seats are left to answer. Among five or seven, one liar can also give its word to both sides of a cut, for different inputs. One more word would stop that, but the three honest seats of five must settle by themselves, or two liars could starve one's game. [That was built and measured](../one-more-word.md) |
 | X6 | An equivocation doesn't void a race if its two sides meet only after the finish is ruled | With four endorsements out, the liar can add its own and hold a valid finish. A void would be a second result. The finish waits one window, and can't wait for ever. If the two sides meet while some peer lingers, the proof is saved for the league (`fork-at-the-finish-and-a-long-cut`). A witness that crashes [hands on its half](W621-a-crash-loses-half-a-proof.md) |

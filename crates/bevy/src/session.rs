@@ -24,9 +24,15 @@ pub struct LocalInput<I: RollbackInput>(pub I);
 ///
 /// To quit the race call [`leave`](Player::leave). Its entities go at once, and the plugin refreshes it
 /// unseen while the rest need its vote. An [`AppExit`] does that too, and is held back until it is done.
-/// Removing it sooner is as polite, but blocks the app for up to 80 s.
+/// Removing it sooner is as polite: it then stays on among the [`Leavers`].
 #[derive(Resource)]
 pub struct Session<I: RollbackInput>(pub Player<RollbackGame<I>>);
+
+/// The sessions that were removed while their races still needed them, each on a thread of its own.
+///
+/// An app has one rollback world, so a new race takes turns with them. If your level is slow to make, wait for `is_done`.
+#[derive(Resource, Default)]
+pub struct Leavers(pub skidline_net::Leavers);
 
 impl<I: RollbackInput> Deref for Session<I> {
     type Target = Player<RollbackGame<I>>;
@@ -58,13 +64,18 @@ pub fn refresh<I: RollbackInput>(
     *shown_game = game;
     let Some(mut session) = world.get_resource_mut::<Session<I>>() else { return Ok(()) };
     let state = session.refresh(input)?.state.clone();
-    if session.has_left() {
+    let has_left = session.has_left() && !session.is_unranked();
+    let news = session.game_mut().take_news();
+    let tell = |it: &skidline_sync::Effect| Some((session.game().tellers.get(it.id)?, *it));
+    for (tell, effect) in Vec::from_iter(session.view().effects.iter().filter_map(tell)) {
+        tell(world, effect.frame, effect.stage);
+    }
+    if has_left {
         if shown.take().is_some() {
             despawn_all_but(&[], world);
         }
         return Ok(());
     }
-    let news = session.game_mut().take_news();
     if !shown.replace(state.clone()).is_some_and(|shown| Arc::ptr_eq(&shown, &state)) {
         state.restore(world);
     }
@@ -78,16 +89,23 @@ pub struct BeforeExit;
 
 /// Leaves the race when the app wants to exit, and lets it do so once nobody needs this seat.
 pub fn hold_exit<I: RollbackInput>(
-    session: Option<ResMut<Session<I>>>,
+    mut session: Option<ResMut<Session<I>>>,
+    leavers: Res<Leavers>,
     mut exits: ResMut<Messages<AppExit>>,
     mut held: Local<Option<AppExit>>,
 ) {
-    match session.filter(|session| !session.is_done()) {
-        Some(mut session) if !exits.is_empty() => {
-            session.leave();
-            *held = exits.drain().chain(held.take()).max_by_key(AppExit::is_error);
-        }
-        Some(_) => {}
-        None => exits.extend(held.take()),
+    let racing = session.as_mut().filter(|session| !session.is_done());
+    if racing.is_none() && leavers.0.is_done() {
+        return exits.extend(held.take());
     }
+    *held = exits.drain().chain(held.take()).max_by_key(AppExit::is_error);
+    racing.filter(|_| held.is_some()).into_iter().for_each(|session| session.leave());
+}
+
+pub fn adopt<I: RollbackInput>(
+    _: On<Insert, Session<I>>,
+    mut session: ResMut<Session<I>>,
+    leavers: Res<Leavers>,
+) {
+    leavers.0.adopt(&mut session.0);
 }

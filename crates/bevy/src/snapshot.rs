@@ -1,12 +1,12 @@
 //! The state of a game: copies of its registered components and resources, out of a world and back.
 
-use std::any::Any;
+use std::any::{Any, type_name};
 use std::collections::BTreeMap;
 
 use bevy_ecs::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use skidline_sync::Frame;
+use skidline_sync::{Fields, Frame};
 
 /// An entity's name on every peer, in both worlds and through rollbacks, as an `Entity` is not.
 ///
@@ -21,10 +21,20 @@ pub struct RollbackId {
     pub(crate) nth: u32,
 }
 
+<<<<<<< HEAD
 /// Marks an entity of the state, or its copy. An id won't do, since the app can put one on any entity.
 #[derive(Component, Default)]
 #[component(clone_behavior = Ignore)]
 pub struct InState;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+/// As `entity(12, 0)`: the first that was spawned in frame 12. Those of the starting state have frame -1.
+impl std::fmt::Display for RollbackId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "entity({}, {})", self.born.0, self.nth)
+    }
+}
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// What can be part of the state: it is copied for rollbacks, and encoded to be hashed and sent.
 pub trait Saved: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
@@ -38,6 +48,7 @@ trait Part: Any + Send + Sync {
     /// Comes after every insertion, whose hooks and required components may have done too much.
     fn correct(&self, world: &mut World, entities: &Entities);
     fn save(&self, out: &mut Vec<u8>);
+    fn describe(&self, fields: &mut Fields);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +69,10 @@ impl<C: Component + Saved> Part for ComponentPart<C> {
         }
     }
 
+    fn describe(&self, fields: &mut Fields) {
+        self.0.iter().for_each(|(id, it)| fields.add(&format!("{id}.{}", short_name::<C>()), it));
+    }
+
     fn save(&self, out: &mut Vec<u8>) {
         encode(self, out);
     }
@@ -74,9 +89,19 @@ impl<R: Resource + Saved> Part for ResourcePart<R> {
         }
     }
 
+    fn describe(&self, fields: &mut Fields) {
+        fields.add(&short_name::<R>(), &self.0);
+    }
+
     fn save(&self, out: &mut Vec<u8>) {
         encode(self, out);
     }
+}
+
+/// The name of a type without its modules.
+fn short_name<T>() -> String {
+    let parts = type_name::<T>().split_inclusive(['<', '(', '[', ' ']);
+    parts.map(|it| it.rsplit("::").next().unwrap_or(it)).collect()
 }
 
 fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
@@ -145,6 +170,7 @@ pub struct Snapshot {
     pub(crate) loaded: bool,
     /// What the frame wrote, kept until it is final. No later frame depends on it, so it isn't saved.
     pub(crate) announcements: Vec<Announcement>,
+    pub(crate) effects: Vec<(u64, crate::effects::Teller)>,
 }
 
 impl Snapshot {
@@ -170,7 +196,7 @@ impl Snapshot {
              Give it a registered component of your own instead"
         );
         let parts = kinds.iter().map(|kind| (kind.capture)(world)).collect();
-        Snapshot { ids, parts, loaded: false, announcements: Vec::new() }
+        Snapshot { ids, parts, loaded: false, announcements: Vec::new(), effects: Vec::new() }
     }
 
     /// Makes `world` agree. An entity that is in both keeps its `Entity`, and all that isn't registered.
@@ -202,16 +228,29 @@ impl Snapshot {
         self.parts.iter().for_each(|part| part.save(out));
     }
 
+<<<<<<< HEAD
     /// The same, with this in place of the scoreboard, which is the first part.
     pub(crate) fn save_with(&self, scoreboard: impl Serialize, out: &mut Vec<u8>) {
         encode(&(&self.ids, ResourcePart(Some(scoreboard))), out);
         self.parts[1..].iter().for_each(|part| part.save(out));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    pub(crate) fn describe(&self, fields: &mut Fields) {
+        self.ids.iter().for_each(|id| fields.add_text(id.to_string(), "there"));
+        self.parts.iter().for_each(|part| part.describe(fields));
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     pub(crate) fn load(mut bytes: &[u8], kinds: &[Kind]) -> Option<Snapshot> {
         let ids = decode(&mut bytes)?;
         let parts = kinds.iter().map(|kind| (kind.load)(&mut bytes)).collect::<Option<_>>()?;
-        bytes.is_empty().then_some(Snapshot { ids, parts, loaded: true, announcements: Vec::new() })
+        bytes.is_empty().then_some(Snapshot {
+            ids,
+            parts,
+            loaded: true,
+            announcements: Vec::new(),
+            effects: Vec::new(),
+        })
     }
 }
 

@@ -153,6 +153,7 @@ fn a_rollback_system_may_not_disable_an_entity() {
     let _ = check(app().add_systems(RollbackSchedule, disable));
 }
 
+<<<<<<< HEAD
 #[derive(Resource)]
 struct Level;
 
@@ -194,4 +195,46 @@ fn a_rollback_system_may_clone_an_entity() {
         commands.entity(all.iter().min().unwrap().1).clone_and_spawn();
     };
     assert_eq!(check(app().add_systems(RollbackSchedule, clone)), Ok(Frame(99)));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+#[test]
+fn what_differs_is_named_by_entity_and_type() {
+    let count = |mut runs: Local<u32>, mut all: Query<(&RollbackId, &mut Age)>| {
+        *runs += 1;
+        all.iter_mut().max_by_key(|it| it.0).unwrap().1.0 = *runs;
+    };
+    let found = check(app().add_systems(RollbackSchedule, count)).unwrap_err();
+    assert_eq!(
+        found.to_string(),
+        "frame 0 differs after a rollback: entity(-1, 2).Age is 4, not 1"
+    );
+    let mut game = RollbackGame::<bool>::new(app().world_mut(), 2);
+    let state = game.start();
+    let fields = skidline_sync::Fields::of(&game, &state).to_string();
+    assert!(fields.contains("\nScoreboard.over = false\n") && fields.ends_with("\nSum = 0\n"));
+}
+
+#[test]
+fn two_games_that_take_turns_each_keep_their_own_constants_level_and_seats() {
+    #[derive(Resource)]
+    struct Track(u32);
+    #[derive(Component)]
+    struct Slope(u32);
+    let build = |track: Res<Track>, mut commands: Commands| _ = commands.spawn(Slope(track.0));
+    let roll = |slope: Single<&Slope>,
+                (track, players): (Res<Track>, Res<Players>),
+                mut sum: ResMut<Sum>| {
+        sum.0 += 100 * slope.0 + 10 * track.0 + players.0.len() as u32;
+    };
+    let mut app = app();
+    app.add_systems(RollbackStartup, build).add_systems(RollbackSchedule, roll);
+    let mut races = [2, 3].map(|n| {
+        let mut game = RollbackGame::<bool>::new(app.world_mut(), n).with_constant(Track(n as u32));
+        (game.start(), game, vec![None; n])
+    });
+    for frame in [0, 1, 2].map(Frame) {
+        races.iter_mut().for_each(|(state, game, inputs)| game.step(state, frame, inputs));
+    }
+    assert_eq!(races.map(|it| it.0.resource::<Sum>().unwrap().0), [666, 999]);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

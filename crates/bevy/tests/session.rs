@@ -11,7 +11,7 @@ use bevy_ecs::prelude::*;
 use serde::{Deserialize, Serialize};
 use skidline_bevy::*;
 use skidline_net::{Arrival, DataFolder, Player, Threads, Transport, fresh_key, fresh_life, now};
-use skidline_sync::{Config, Ending, Roster, Seat, SecretKey, Setup, Time, Wake};
+use skidline_sync::{Config, Ending, Roster, Seat, SecretKey, Setup, Stage, Time, Wake};
 use tempfile::TempDir;
 
 thread_local! {
@@ -50,7 +50,7 @@ impl Transport for Slow {
 #[derive(Component, Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Spark(u8);
 
-#[derive(Message, Clone, Debug, PartialEq)]
+#[derive(Message, Clone, Debug, PartialEq, Hash)]
 struct Lit(i32, Seat);
 
 #[derive(Resource, Default)]
@@ -112,6 +112,7 @@ fn duel(folder: &TempDir) -> [App; 2] {
         let mut app = App::new();
         app.add_plugins(SkidlinePlugin::<bool>::default()).init_resource::<Heard>();
         app.rollback_component::<Spark>().rollback_message::<Lit>();
+        app.rollback_effect::<Lit>();
         app.add_systems(RollbackSchedule, burn).add_systems(ReadInputs, press);
         app.add_systems(RollbackStartup, pick_teams).add_systems(bevy_app::Update, watch);
         let game = RollbackGame::<bool>::new(app.world_mut(), 2).with_build("sparks 1");
@@ -154,6 +155,25 @@ fn an_app_that_exits_leaves_the_race_first_and_shows_nothing_more() {
 }
 
 #[test]
+fn a_session_that_is_removed_blocks_nothing_and_still_votes() {
+    let folder = tempfile::tempdir().unwrap();
+    let [mut leaver, mut other] = duel(&folder);
+    leaver.world_mut().remove_resource::<Session<bool>>();
+    let _the_next_race = RollbackGame::<bool>::new(leaver.world_mut(), 3);
+    leaver.world_mut().write_message(AppExit::Success);
+    leaver.update();
+    assert_eq!(leaver.should_exit(), None);
+    while !session(&other).is_done() || leaver.should_exit().is_none() {
+        if leaver.should_exit().is_none() {
+            leaver.update();
+        }
+        other.update();
+        std::thread::sleep(Duration::from_millis(7));
+    }
+    assert!(session(&other).ending().unwrap().result().is_some());
+}
+
+#[test]
 fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
     let folder = tempfile::tempdir().unwrap();
     let mut apps = duel(&folder);
@@ -185,6 +205,7 @@ fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
 }
 
 #[test]
+<<<<<<< HEAD
 fn a_session_that_replaces_another_gets_none_of_its_entities() {
     let (folder, mut app) = (tempfile::tempdir().unwrap(), App::new());
     app.add_plugins(SkidlinePlugin::<bool>::default()).rollback_component::<Spark>();
@@ -203,6 +224,34 @@ fn a_session_that_replaces_another_gets_none_of_its_entities() {
         world.query_filtered::<Entity, With<Spark>>().single(world).unwrap()
     });
     assert_ne!(first, second);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+fn effects_are_predicted_and_then_confirmed_or_cancelled() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut apps, mut corrections) = (duel(&folder), 0);
+    let (mut open, mut confirmed, mut cancelled) = (Vec::new(), [Vec::new(), Vec::new()], 0);
+    while !apps.iter().all(|app| session(app).is_done()) {
+        if apps.iter().all(|app| session(app).view().frame.0 >= 30) {
+            DELAY.set(Duration::from_millis(260));
+        }
+        for (at, app) in apps.iter_mut().enumerate() {
+            app.update();
+            corrections += u64::from(session(app).view().correction.is_some());
+            for it in app.world_mut().resource_mut::<Messages<Effect<Lit>>>().drain() {
+                let known = open.extract_if(.., |known| *known == (at, it.message.clone())).count();
+                assert_eq!(known, usize::from(it.stage != Stage::Predicted));
+                match it.stage {
+                    Stage::Predicted => open.push((at, it.message)),
+                    Stage::Confirmed => confirmed[at].push(it.message),
+                    Stage::Cancelled => cancelled += 1,
+                }
+            }
+        }
+        std::thread::sleep(Duration::from_millis(7));
+    }
+    assert!(open.is_empty() && cancelled > 0 && corrections > 0, "{cancelled} {corrections}");
+    assert_eq!(apps.each_ref().map(|app| app.world().resource::<Heard>().0.clone()), confirmed);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 #[test]

@@ -1,5 +1,6 @@
 // One player in the race of ../examples/race.c, on a socket of the game's own:
 // Rowing KEY ROSTER DATA OWN_ADDRESS EACH_SEATS_ADDRESS... [--one-thread]
+// Or to find where players went wrong: Rowing --desync SEATS DATA...
 
 using System;
 using System.IO;
@@ -52,6 +53,9 @@ sealed class Rowing : Game
         state.CopyTo(payload);
         return state.Length;
     }
+
+    public override string Describe(ReadOnlySpan<byte> state) =>
+        string.Concat(MemoryMarshal.Cast<byte, uint>(state).ToArray().Select((distance, seat) => $"distance[{seat}] = {distance}\n"));
 
     public override void Settled(ReadOnlySpan<byte> state, int frame, ReadOnlySpan<SeatInput> inputs)
     {
@@ -124,6 +128,12 @@ static class Program
 
     static int Main(string[] args)
     {
+        if (args[0] == "--desync")
+        {
+            Rowing.Boats = int.Parse(args[1]);
+            Console.Write(Race.FindDesync(new Rowing(), args.Skip(2).ToArray()));
+            return 0;
+        }
         var addresses = args.Skip(4).TakeWhile(it => !it.StartsWith("--")).Select(Address).ToArray();
         Rowing.Boats = addresses.Length;
         Race.CheckDeterminism(new Rowing(), 1000, Rower);

@@ -1,4 +1,5 @@
 // One player in a race of rowing boats: race KEY ROSTER DATA
+// Or to find where players went wrong: race --desync DATA...
 //
 // Each seat's input is how hard it pulls, and the first boat past the line ends the race.
 // The even seats row against the odd, and boats within a length of each other have drawn.
@@ -58,6 +59,16 @@ static size_t details(void *user, const void *state, bool *tied, uint8_t *teams,
     for (int seat = 0; seat < SEATS; seat++) teams[seat] = seat % 2;
     memcpy(payload, state, sizeof(River));
     return sizeof(River);
+}
+
+static size_t describe(void *user, const void *state, char *text, size_t size) {
+    (void)user;
+    size_t length = 0;
+    for (int seat = 0; seat < SEATS; seat++) {
+        size_t used = length < size ? length : size;
+        length += snprintf(text + used, size - used, "distance[%d] = %lu\n", seat, (unsigned long)((const River *)state)->distance[seat]);
+    }
+    return length;
 }
 
 static void settled(void *user, const void *state, int32_t frame, const SkidlineInput *inputs) {
@@ -126,11 +137,17 @@ static int report_abandonment(const SkidlineOptions *options) {
 }
 
 int main(int argc, char **argv) {
-    if (argc != 4) return fputs("usage: race KEY ROSTER DATA\n", stderr), 2;
     setvbuf(stdout, NULL, _IOLBF, BUFSIZ);
     SkidlineGame game = {.state_size = sizeof(River), .seats = SEATS, .start = start, .step = step,
                          .ranking = ranking, .standings = standings, .settled = settled, .notice = notice,
-                         .details = details, .build = "rowing 1"};
+                         .details = details, .build = "rowing 1", .describe = describe};
+    if (argc > 2 && strcmp(argv[1], "--desync") == 0) {
+        char report[8192];
+        size_t needed;
+        check(skidline_find_desync(&game, (const char *const *)argv + 2, argc - 2, report, sizeof report, &needed));
+        return fputs(report, stdout) < 0;
+    }
+    if (argc != 4) return fputs("usage: race KEY ROSTER DATA, or race --desync DATA...\n", stderr), 2;
     check(skidline_check_determinism(&game, 1000, rower));
 
     SkidlineOptions options = {.key_path = argv[1], .roster_path = argv[2], .data_path = argv[3]};

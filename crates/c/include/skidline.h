@@ -34,6 +34,24 @@
 // Stands for no frame at all.
 #define SKIDLINE_NO_FRAME -1
 
+// Stands for every other member, or for no place at all.
+#define SKIDLINE_NO_PLACE 255
+
+// The most bytes in a member's choice.
+#define SKIDLINE_MAX_CHOICE 512
+
+// The most bytes in a message, and in the host's settings.
+#define SKIDLINE_MAX_MESSAGE 2048
+
+// The default. No frame that is settled is undone, and at most `max_rollback` more are shown.
+#define SkidlineFINALITY_STRICT 0
+
+// Waits for one player fewer. One liar with a cut can then undo a settled frame.
+#define SkidlineFINALITY_TRUSTING 1
+
+// Shows frames as they are decided. A seat that is cut off and put out can have 30 more replaced. Not for ranked races.
+#define SkidlineFINALITY_EAGER 2
+
 // The library sends no longer datagram.
 #define SKIDLINE_MAX_DATAGRAM 1200
 
@@ -58,7 +76,19 @@ typedef enum {
   SKIDLINE_CODE_OTHER_BUILD,
   // Another process on this machine is racing in this seat. Nothing has been sent. Show the error.
   SKIDLINE_CODE_SEAT_TAKEN,
+  // The party or league can't do that just now, and is as it was: this player is not the host, there is no race, or too much is unsent.
+  SKIDLINE_CODE_NOT_NOW,
 } SkidlineCode;
+
+// Every effect is predicted once, and then either confirmed or cancelled once, perhaps in the same refresh.
+typedef enum {
+  // It is on the screen now: start the sound or the sparks.
+  SKIDLINE_STAGE_PREDICTED,
+  // It is final.
+  SKIDLINE_STAGE_CONFIRMED,
+  // It didn't happen after all: fade it out.
+  SKIDLINE_STAGE_CANCELLED,
+} SkidlineStage;
 
 // What happened. Later versions may add kinds.
 typedef enum {
@@ -94,6 +124,71 @@ typedef enum {
   // A quorum is in touch, but has certified nothing for 13 s or so. ABSENT follows for each seat that it waits for.
   SKIDLINE_EVENT_KIND_UNDECIDED,
 } SkidlineEventKind;
+
+typedef enum {
+  // There is no more news for now.
+  SKIDLINE_BULLETIN_KIND_NONE,
+  // The data folder is open, and there is no race to rejoin. If there is one, CALLED comes in its place.
+  SKIDLINE_BULLETIN_KIND_READY,
+  // The player is in the queue.
+  SKIDLINE_BULLETIN_KIND_WAITING,
+  // The library keeps trying, since this may pass.
+  SKIDLINE_BULLETIN_KIND_HELD_UP,
+  // The player has a race. Call skidline_league_call and skidline_league_race at once: the rivals wait for a few seconds.
+  SKIDLINE_BULLETIN_KIND_CALLED,
+  // Too few players came. Abandon the peer, and queue again.
+  SKIDLINE_BULLETIN_KIND_CALLED_OFF,
+  SKIDLINE_BULLETIN_KIND_LEFT_QUEUE,
+  // The league has counted a result, of this launch or an earlier one.
+  SKIDLINE_BULLETIN_KIND_COUNTED,
+  // The league has saved a record of abandonment, a proof of cheating, or a result that it does not count.
+  SKIDLINE_BULLETIN_KIND_SAVED,
+  SKIDLINE_BULLETIN_KIND_NOTE,
+  // Something has gone wrong, as with the disk, and the library carries on without it.
+  SKIDLINE_BULLETIN_KIND_WARNING,
+  // The player is not in the queue. If the league could not even be opened, CLOSED comes next.
+  SKIDLINE_BULLETIN_KIND_FAILED,
+  // The last news. After skidline_league_close, nothing is left to hand in.
+  SKIDLINE_BULLETIN_KIND_CLOSED,
+} SkidlineBulletinKind;
+
+typedef enum {
+  // There is no more news for now.
+  SKIDLINE_NEWS_KIND_NONE,
+  // Somebody is in this place now. That is told of this member too.
+  SKIDLINE_NEWS_KIND_JOINED,
+  // The member in this place has left, restarted, or been silent for 10 s.
+  SKIDLINE_NEWS_KIND_LEFT,
+  // The member in this place hosts from now on.
+  SKIDLINE_NEWS_KIND_HOST,
+  // A phase, a choice, the settings or the cup has changed.
+  SKIDLINE_NEWS_KIND_CHANGED,
+  // The member in this place has sent these bytes.
+  SKIDLINE_NEWS_KIND_MESSAGE,
+  // This player has a seat. Load the race of skidline_party_last_start, and then call skidline_party_loaded.
+  SKIDLINE_NEWS_KIND_LOAD,
+  // Call skidline_party_race at once.
+  SKIDLINE_NEWS_KIND_GO,
+  // The race will not be run. The bytes have a line with the key of each seat that held it up: show who.
+  SKIDLINE_NEWS_KIND_CALLED_OFF,
+} SkidlineNewsKind;
+
+// What a member is doing. In the first four it has no place yet, and keeps trying.
+typedef enum {
+  SKIDLINE_PHASE_JOINING,
+  // Nobody has answered for 10 s.
+  SKIDLINE_PHASE_UNANSWERED,
+  // Those who answer have another build.
+  SKIDLINE_PHASE_OTHER_BUILD,
+  SKIDLINE_PHASE_FULL,
+  // It is in the party, and not ready.
+  SKIDLINE_PHASE_GATHERING,
+  SKIDLINE_PHASE_READY,
+  SKIDLINE_PHASE_STARTING,
+  SKIDLINE_PHASE_LOADING,
+  SKIDLINE_PHASE_LOADED,
+  SKIDLINE_PHASE_RACING,
+} SkidlinePhase;
 
 // Where the race stands for this peer.
 typedef enum {
@@ -154,6 +249,14 @@ typedef struct {
   int64_t silent_ms[SKIDLINE_MAX_SEATS];
 } SkidlineAbandoned;
 
+// News of one of the effects that the game's `effects` names.
+typedef struct {
+  uint64_t id;
+  // The frame that it was first predicted in. It stays the same if a rollback moves the effect.
+  int32_t frame;
+  SkidlineStage stage;
+} SkidlineEffect;
+
 // What one seat does in one frame.
 typedef struct {
   // What the seat gave skidline_peer_refresh, or a guess at it. A cheater can send any bits.
@@ -178,7 +281,7 @@ typedef struct {
 typedef struct {
   // Passed to each callback. It must outlive the peer.
   void *user;
-  // From 1 byte to 256 MiB.
+  // From 1 byte to 16 MiB, or no race will start.
   size_t state_size;
   // How many seats the game has, as the roster must.
   size_t seats;
@@ -207,14 +310,81 @@ typedef struct {
   // SKIDLINE_MAX_PAYLOAD bytes of the game's own, and returns how many. Every peer must give the same.
   size_t (*details)(void *user, const void *state, bool *tied, uint8_t *teams, uint8_t *payload);
   // Optional: the name of this build, which must be the roster's "build" if it has one. Only
-  // skidline_peer_join reads it.
+  // the call that makes the peer reads it.
   const char *build;
+  // Optional: names the values in a state, for skidline_find_desync and skidline_check_determinism. It writes a
+  // line of "name = value" for each, and as snprintf does returns the length of it all, even if that doesn't fit.
+  size_t (*describe)(void *user, const void *state, char *text, size_t size);
+  // Optional: writes a number for each sound or spark that the frame which led to this state set off, and returns how many, even
+  // if there is no `room` for all. See skidline_peer_effects. A number should say what and who, and not where or when.
+  size_t (*effects)(void *user, const void *state, uint64_t *ids, size_t room);
+  // Optional: with it, skidline_peer_free never blocks. While the race needs a peer that has been freed, its physics and any transport
+  // go on, on a thread of the library's. This is then called, on either thread, and is the last use of `user`. A join that fails does not call it.
+  void (*release)(void *user);
 } SkidlineGame;
 
-// A life as a roster has it: 16 hex digits, and a zero.
+// Whom a race that can't go on is waiting for.
 typedef struct {
-  char hex[17];
-} SkidlineLife;
+  // How long they have left to come back, or -1 if the race is not held up. At 0 the player may
+  // wait on, leave at once, or finish unranked.
+  int32_t left_ms;
+  // By seat, whether it is missing.
+  bool missing[SKIDLINE_MAX_SEATS];
+} SkidlineHoldup;
+
+// Which league a player is in, and how.
+typedef struct {
+  // The league's address, such as "https://league.example". It must have relays.
+  const char *url;
+  // Optional: the key that it must have, in hex. Build that into the game. Otherwise the key that it had at first is pinned.
+  const char *league_key;
+  // The folder for the player's key, and each race's call, result and receipt. It is made if need be.
+  const char *data_path;
+  // Optional: the game's `build`. Only players with the same one meet.
+  const char *build;
+  // Optional: the TLS certificate of the league and its relays, or their authority's, as PEM text, if the system does not trust it.
+  const char *certificate;
+  // Race through the relays alone, so that no rival learns the player's address.
+  bool hide_address;
+  // Leave trace.jsonl in each race's folder, for the commands `check` and `report`.
+  bool trace;
+} SkidlineLeagueOptions;
+
+// One player's dealings with one league. They run on threads of the library's, and no call waits for the league.
+// Never 0, and never reused. Any thread may use it, one at a time.
+typedef uint64_t SkidlineLeague;
+
+// A request for a race. All of it is optional.
+typedef struct {
+  // What others see the player as, in up to 40 bytes.
+  const char *name;
+  // One of the league's modes, if not its main one.
+  const char *mode;
+  // Where the player is, by the league's names. The library times the league's relays anyway.
+  const char *region;
+  // What the studio's accounts know the player by.
+  const char *token;
+  // To queue with friends: a secret word that all of them give.
+  const char *friends_code;
+  // How many they are, with this player.
+  uint8_t friends;
+  // The player agrees to rivals who are over 110 ms away, if there are no nearer ones.
+  bool goes_far;
+} SkidlineEntry;
+
+// News of a league.
+typedef struct {
+  SkidlineBulletinKind kind;
+  // For COUNTED and SAVED, the race's name.
+  char race[65];
+  // A sentence to show.
+  char text[512];
+} SkidlineBulletin;
+
+// A public key as a roster has it: 64 hex digits, and a zero.
+typedef struct {
+  char hex[65];
+} SkidlinePublicKey;
 
 // How a race is run. Every peer must use the same first four values.
 typedef struct {
@@ -232,15 +402,45 @@ typedef struct {
   uint32_t quorum_wait_ms;
   // The most that this peer may upload. At least 100.
   uint32_t uplink_kbit;
-  // The most frames that this peer adds to its own input delay while its line is poor. At most 10.
+  // The most frames that this peer adds to its own input delay while its line is poor. At most 16.
   uint8_t max_extra_delay;
+  // How sure of a frame this peer must be: one of the three `SKIDLINE_FINALITY` values.
+  uint8_t finality;
 } SkidlineConfig;
+
+// With skidline_league_seats, all that a league's race is made from. Every seat has the same, but for `seat` and `is_rejoin`.
+typedef struct {
+  char race[65];
+  char mode[65];
+  // The season that it counts for.
+  char season[65];
+  // About how long it is to last.
+  uint32_t seconds;
+  uint8_t seats;
+  // This player's.
+  uint8_t seat;
+  // An earlier launch was in this race when it crashed.
+  bool is_rejoin;
+  // The default settings, with the input delay that the league has fitted to these seats, and a wait of 4 s for any that are late.
+  SkidlineConfig config;
+} SkidlineCall;
+
+// The player in a seat. Its name is a stranger's bytes.
+typedef struct {
+  SkidlinePublicKey key;
+  char name[65];
+} SkidlineEntrant;
+
+// A life as a roster has it: 16 hex digits, and a zero.
+typedef struct {
+  char hex[17];
+} SkidlineLife;
 
 // Carries datagrams between seats. It may lose, repeat, reorder and damage them, but should not
 // hold one back to send it again or to fill a packet. It need not say who sent one.
 //
 // Neither callback may block. They are called one at a time, on the library's thread unless
-// one_thread is set, and never after the peer is freed.
+// one_thread is set, and never after the peer is freed and its game released.
 typedef struct {
   // Passed to each callback. It must outlive the peer.
   void *user;
@@ -250,6 +450,113 @@ typedef struct {
   // SKIDLINE_MAX_DATAGRAM bytes. A greater size says that one was too long, and is ignored.
   size_t (*receive)(void *user, uint8_t *bytes);
 } SkidlineTransport;
+
+// How one player takes part. A number that is 0 has its default.
+typedef struct {
+  // A file from skidline_create_key.
+  const char *key_path;
+  // Optional: what the others see this player as, in up to 64 bytes.
+  const char *name;
+  // Optional: the game's `build`. Members of different builds keep apart.
+  const char *build;
+  // The "IP:PORT" to listen on, unless there is a transport or an introducer. Port 0 is any that is free.
+  const char *listen;
+  // Optional: the "IP:PORT" at which the others reach that. A host on 0.0.0.0 needs it.
+  const char *reached_at;
+  // Optional: other settings for its races than the default. What all must have alike is the host's.
+  const SkidlineConfig *config;
+  // Optional, for a closed party: the game's own transport. What it calls a seat is a member's place. It is
+  // called on the library's threads, until the party and every peer of it are freed.
+  const SkidlineTransport *transport;
+  // How long to wait for a seat that is still loading. The default is 2 minutes.
+  uint32_t loading_wait_ms;
+  // The most members that it lets in as the host. The default is 12.
+  uint8_t capacity;
+  // How many races make a cup, up to 16. The default is 4. Give every member the same.
+  uint8_t cup_races;
+  // As the host, keep the input delay of `config`, even if the round trips allow less.
+  bool keeps_input_delay;
+  // Optional: gets the party through home routers. It is the address of a `skidline serve` with relays, the same for every member.
+  // Whoever can make the invitation can learn the members' addresses there, so give a closed party a name that is hard to guess.
+  const char *introducer;
+  // Optional: the TLS certificate of the introducer and its relays, or their authority's, as PEM text, if the web does not trust it.
+  const char *certificate;
+  // Go through the introducer's relays alone, so that no member learns this player's address.
+  bool hide_address;
+  // Leave trace.jsonl in each race's data folder, for the commands `check` and `report`.
+  bool trace;
+} SkidlinePartyOptions;
+
+// One player's end of a party, which outlives its races. It runs on a thread of the library's, and no call waits for
+// another member. Never 0, and never reused. Any thread may use it, one at a time.
+typedef uint64_t SkidlineParty;
+
+// News of a party.
+typedef struct {
+  SkidlineNewsKind kind;
+  // Whom it is about, or SKIDLINE_NO_PLACE.
+  uint8_t place;
+  uint16_t size;
+  uint8_t bytes[SKIDLINE_MAX_MESSAGE];
+} SkidlineNews;
+
+// How the party stands for this player.
+typedef struct {
+  SkidlinePhase phase;
+  // SKIDLINE_NO_PLACE until it is in.
+  uint8_t place;
+  bool is_host;
+  // It hosts, and every member is ready.
+  bool can_start_with_all;
+  uint8_t members;
+  // How many of the cup's races have begun.
+  uint8_t cup_raced;
+  uint8_t cup_races;
+  uint16_t settings_size;
+  uint8_t settings[SKIDLINE_MAX_MESSAGE];
+} SkidlineOverview;
+
+// A member, or the player in a seat. Its name and choice are a stranger's bytes.
+typedef struct {
+  SkidlinePublicKey key;
+  char name[65];
+  // Its number in the party.
+  uint8_t place;
+  uint16_t choice_size;
+  uint8_t choice[SKIDLINE_MAX_CHOICE];
+} SkidlinePerson;
+
+// One who is in the party now.
+typedef struct {
+  SkidlinePerson person;
+  SkidlinePhase phase;
+  // 0 until it is known.
+  uint32_t round_trip_us;
+  bool is_host;
+} SkidlineMember;
+
+// With skidline_party_seats, all that a race is made from. Every seat has the same, but for `seat`.
+typedef struct {
+  // Which of the party's races it is, from 1.
+  uint32_t number;
+  // Random bytes that no player could pick.
+  uint8_t seed[32];
+  uint8_t seats;
+  // This player's.
+  uint8_t seat;
+  uint8_t input_delay;
+  uint16_t settings_size;
+  uint8_t settings[SKIDLINE_MAX_MESSAGE];
+} SkidlineStart;
+
+// One player's line in the cup.
+typedef struct {
+  SkidlinePublicKey key;
+  // For each race: one for taking part, and one for each rival who was not ahead.
+  uint32_t points;
+  // Its place in each race so far, from 1, or 0.
+  uint8_t places[16];
+} SkidlineScore;
 
 // Who this player is, and in which race.
 typedef struct {
@@ -269,6 +576,8 @@ typedef struct {
   // Talk to the others only inside skidline_peer_refresh, and not on a thread of the library's.
   // It is for a transport that no other thread may touch, and a hitch then holds up the others.
   bool one_thread;
+  // Leave trace.jsonl in the data folder, for the commands `check` and `report`.
+  bool trace;
 } SkidlineOptions;
 
 // What one refresh came to.
@@ -288,10 +597,11 @@ typedef struct {
   bool abandoned;
 } SkidlineRefresh;
 
-// A public key as a roster has it: 64 hex digits, and a zero.
+// What a late proof proves. It changes no result.
 typedef struct {
-  char hex[65];
-} SkidlinePublicKey;
+  // By seat, whether it signed two inputs for one frame.
+  bool cheated[SKIDLINE_MAX_SEATS];
+} SkidlineConviction;
 
 // What a result proves.
 typedef struct {
@@ -357,6 +667,32 @@ typedef struct {
   SkidlineLineStats lines[SKIDLINE_MAX_SEATS];
 } SkidlineStats;
 
+// How a race has gone for this player so far, small enough to upload. A refresh's status says how it ended.
+typedef struct {
+  // How many new frames the screen got.
+  uint32_t frames;
+  // How many more it waited for, at 60 a second.
+  uint32_t stalled_frames;
+  // How often it stood still for over 250 ms, for whatever reason.
+  uint32_t freezes;
+  // The longest that it stood still.
+  uint32_t longest_freeze_ms;
+  // The mean time from reading the controls to showing the frame that they count in.
+  uint32_t lag_ms;
+  // How often frames were taken back.
+  uint32_t rollbacks;
+  // How many of this player's inputs came too late to count.
+  uint32_t dropped_inputs;
+  // Of a thousand datagrams to this player, how many were lost.
+  uint32_t loss_per_mille;
+  // How many seats' inputs other players had to pass on, at some time.
+  uint32_t relayed_links;
+  // How often this player dropped out, and loaded a state to come back.
+  uint32_t rejoins;
+  // How often its physics differed from the others'.
+  uint32_t desyncs;
+} SkidlineSummary;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -376,18 +712,220 @@ SkidlineCode skidline_verify_abandonment_v2(const char *record_path,
 // A sentence on this thread's last error. Never null, and good until its next failing call.
 const char *skidline_last_error(void);
 
+// Gives the last refresh's news of effects, in order. `effects` gets at most `room`, and `count` how many there are.
+SkidlineCode skidline_peer_effects(SkidlinePeer peer,
+                                   SkidlineEffect *effects,
+                                   size_t room,
+                                   size_t *count);
+
+// If the last refresh has rolled back, gives the newest frame that it corrected, with its state as it `was` and as it `is`.
+// Draw things off by the difference, and let that die away. If not, `frame` is SKIDLINE_NO_FRAME and nothing is copied.
+//
+// `size` must be the game's state_size.
+SkidlineCode skidline_peer_correction(SkidlinePeer peer,
+                                      void *was,
+                                      void *is,
+                                      size_t size,
+                                      int32_t *frame);
+
+// Runs a race again from `count` of its players' data folders, and reports the first frame and the
+// fields in which each one's state differed. One folder is enough if its player diverged.
+//
+// The fields are those of the game's `describe`, which is given the states as the folders have them.
+// The last three arguments are those of skidline_peer_result_json.
+SkidlineCode skidline_find_desync(const SkidlineGame *game,
+                                  const char *const *folders,
+                                  size_t count,
+                                  char *text,
+                                  size_t size,
+                                  size_t *needed);
+
 // Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
 //
+<<<<<<< HEAD
 // If a frame comes out differently, the code is INVALID and the error names the frame and byte.
 SkidlineCode skidline_check_determinism_v2(const SkidlineGame *game,
                                            uint32_t frames,
                                            uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+// If a frame comes out differently, the code is INVALID and the error names the frame and byte.
+SkidlineCode skidline_check_determinism(const SkidlineGame *game,
+                                        uint32_t frames,
+                                        uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
+=======
+// If a frame comes out differently, the code is INVALID and the error names the frame, and the field or byte.
+SkidlineCode skidline_check_determinism(const SkidlineGame *game,
+                                        uint32_t frames,
+                                        uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+
+// Says who is missing and for how long yet, within 2 s of a race's losing its quorum.
+SkidlineCode skidline_peer_holdup(SkidlinePeer peer, SkidlineHoldup *out);
+
+// Leaves, and lets the player drive on alone from the last settled state. Keep refreshing and drawing until done.
+//
+// That gives no result, and counts as quitting if the others raced on: say so first. It fails unless `left_ms` is 0.
+SkidlineCode skidline_peer_finish_unranked(SkidlinePeer peer);
+
+// Begins to open the data folder, and to hand in what is in it. If a crash has left a race unfinished, the player is CALLED to that.
+SkidlineCode skidline_league_open(const SkidlineLeagueOptions *options,
+                                  SkidlineLeague *out);
+
+// Queues for one race, through any outage. It does nothing if the player is in the queue, or has a call that has yet to be
+// polled. So a game may queue as soon as it has opened, and still rejoin.
+SkidlineCode skidline_league_queue(SkidlineLeague league,
+                                   const SkidlineEntry *entry);
+
+// If the league has just made a race, CALLED comes in place of LEFT_QUEUE.
+SkidlineCode skidline_league_leave_queue(SkidlineLeague league);
+
+// Gives the next piece of news. Call it until there is NONE, at each refresh of the display, in a race too.
+//
+// This and the league's other calls look at the race's peer, so make them on the thread that refreshes that.
+SkidlineCode skidline_league_poll(SkidlineLeague league,
+                                  SkidlineBulletin *out);
+
+// Gives the key by which the league's pages know this player, from the first READY or CALLED on.
+SkidlineCode skidline_league_player(SkidlineLeague league, SkidlinePublicKey *out);
+
+// Gives the race of the last CALLED, until that has ended.
+SkidlineCode skidline_league_call(SkidlineLeague league, SkidlineCall *out);
+
+// Says who has each seat of that race. `seats` gets at most `room`, and `count` how many there are.
+SkidlineCode skidline_league_seats(SkidlineLeague league,
+                                   SkidlineEntrant *seats,
+                                   size_t room,
+                                   size_t *count);
+
+// Joins or rejoins that race, through any router. Refresh straight away. Its result is handed in with no further call.
+//
+// `config` is optional, and the call's by default. After ALREADY_OVER, queue again.
+SkidlineCode skidline_league_race(SkidlineLeague league,
+                                  const SkidlineGame *game,
+                                  const SkidlineConfig *config,
+                                  SkidlinePeer *out);
+
+// Leaves the queue. CLOSED comes once all that is on the disk is handed in, and so not while the league is down.
+SkidlineCode skidline_league_close(SkidlineLeague league);
+
+// Frees it at once. A race goes on. What the league has not confirmed is on the disk, and goes the next time.
+SkidlineCode skidline_league_free(SkidlineLeague league);
+
+// Says how many peers that have been freed are still needed by their races. Don't exit until there are none, or their votes are lost.
+SkidlineCode skidline_leavers(size_t *count);
+
+// Blocks until there are none, for 80 s at most. Call it last, once the window is closed.
+SkidlineCode skidline_leavers_wait(void);
 
 // Draws a life for the next race, to announce with the public key before the roster is made.
 //
 // A roster with "first_lives": ["HEX", ...] can be started only once, and only by the processes
 // that drew them. This process's first join uses the life. Any other join can only rejoin.
 SkidlineCode skidline_draw_life(SkidlineLife *out);
+
+// Founds a party, which anyone with its invitation may join. It can race at once, alone.
+SkidlineCode skidline_party_host(const SkidlinePartyOptions *options, SkidlineParty *out);
+
+// Joins a party. After a crash the same key and invitation bring a member back, and into its race if that is still on.
+SkidlineCode skidline_party_join(const SkidlinePartyOptions *options,
+                                 const char *invitation,
+                                 SkidlineParty *out);
+
+// Makes the invitation to a party of these `count` public keys and no others, as from a platform's lobby. All of them join.
+//
+// Each gives the same name and keys in the same order, which are their places. `addresses` has each one's "IP:PORT",
+// and is optional with a transport. The last three arguments are those of skidline_peer_result_json.
+SkidlineCode skidline_closed_invitation(const char *name,
+                                        const char *const *keys,
+                                        const char *const *addresses,
+                                        size_t count,
+                                        char *out,
+                                        size_t size,
+                                        size_t *needed);
+
+// Sends up to SKIDLINE_MAX_MESSAGE bytes to the member in a place, or with SKIDLINE_NO_PLACE to all others.
+// They arrive once and in order, and nobody else can read or forge them.
+SkidlineCode skidline_party_send(SkidlineParty party,
+                                 uint8_t place,
+                                 const uint8_t *bytes,
+                                 size_t size);
+
+// Sets this player's choice, such as a character and a vote for a track: up to SKIDLINE_MAX_CHOICE bytes.
+SkidlineCode skidline_party_choose(SkidlineParty party,
+                                   const uint8_t *bytes,
+                                   size_t size);
+
+// For the host: sets up to SKIDLINE_MAX_MESSAGE bytes, such as the mode.
+SkidlineCode skidline_party_set_settings(SkidlineParty party, const uint8_t *bytes, size_t size);
+
+// Says whether this player wants a seat in the next race. In a race, it counts once that race's peer is done.
+SkidlineCode skidline_party_set_ready(SkidlineParty party,
+                                      bool ready);
+
+// For a host that is ready: calls a race of all who are. Each of them gets LOAD or CALLED_OFF.
+SkidlineCode skidline_party_start(SkidlineParty party);
+
+// The same, with no seat for those with these `count` public keys: say, one who has had race after race called off.
+SkidlineCode skidline_party_start_without(SkidlineParty party,
+                                          const char *const *keys,
+                                          size_t count);
+
+// Says that the game has loaded the race of the last LOAD.
+SkidlineCode skidline_party_loaded(SkidlineParty party);
+
+// Gives up the seat of the last LOAD, as when loading has failed. The player stays in the party.
+SkidlineCode skidline_party_sit_out(SkidlineParty party);
+
+// Starts this player's end of the race, after GO. `data_path` and `one_thread` are as in SkidlineOptions.
+SkidlineCode skidline_party_race(SkidlineParty party,
+                                 const SkidlineGame *game,
+                                 const char *data_path,
+                                 bool one_thread,
+                                 SkidlinePeer *out);
+
+// Verifies the result that the race's peer has, and counts it in the cup.
+SkidlineCode skidline_party_score(SkidlineParty party, SkidlinePeer peer);
+
+// Leaves the party and frees it. That waits up to half a second for its goodbye to be heard. A race goes on.
+SkidlineCode skidline_party_free(SkidlineParty party);
+
+// Gives the next piece of news. Call it until there is NONE, some times a second, in a race too.
+SkidlineCode skidline_party_poll(SkidlineParty party, SkidlineNews *out);
+
+SkidlineCode skidline_party_overview(SkidlineParty party, SkidlineOverview *out);
+
+// Gives what a friend joins with. The last three arguments are those of skidline_peer_result_json.
+SkidlineCode skidline_party_invitation(SkidlineParty party,
+                                       char *text,
+                                       size_t size,
+                                       size_t *needed);
+
+// The same, but it leads to every member. Save it with the key whenever the members change, to join with after a crash.
+SkidlineCode skidline_party_way_back(SkidlineParty party,
+                                     char *text,
+                                     size_t size,
+                                     size_t *needed);
+
+// Says who is in, this player too. `members` gets at most `room`, and `count` how many there are.
+SkidlineCode skidline_party_members(SkidlineParty party,
+                                    SkidlineMember *members,
+                                    size_t room,
+                                    size_t *count);
+
+// Gives the race that this player is in, or was last in.
+SkidlineCode skidline_party_last_start(SkidlineParty party, SkidlineStart *out);
+
+// Says who has each seat of that race, and what they chose. The last three arguments are as for the members.
+SkidlineCode skidline_party_seats(SkidlineParty party,
+                                  SkidlinePerson *seats,
+                                  size_t room,
+                                  size_t *count);
+
+// Gives everyone who has a place in the cup, the leader first. The last three arguments are as for the members.
+SkidlineCode skidline_party_cup(SkidlineParty party,
+                                SkidlineScore *scores,
+                                size_t room,
+                                size_t *count);
 
 // Joins a race, or after a crash rejoins it. Refresh straight away.
 SkidlineCode skidline_peer_join_v2(const SkidlineGame *game,
@@ -423,18 +961,33 @@ SkidlineCode skidline_peer_reason(SkidlinePeer peer, char *text, size_t size);
 // most. Keep refreshing until done, or free the peer, which does that for you.
 SkidlineCode skidline_peer_leave(SkidlinePeer peer);
 
-// Frees the peer. Before it is done, this leaves politely and blocks while the rest need it, running
-// the game's physics. So close the window first, or call it on another thread and join that before exit.
+// Frees the peer. Before it is done, this leaves politely. If the game has `release`, it returns at once: see skidline_leavers.
+// If not, it blocks while the rest need the peer, running the game's physics.
 SkidlineCode skidline_peer_free(SkidlinePeer peer);
 
 // Frees the peer at once, as at a second Ctrl-C. Before it is done, the others take that for a crash.
 SkidlineCode skidline_peer_abandon(SkidlinePeer peer);
+
+// Gives the text of a proof of cheating that came after the finish, which is empty if there is none. Ask once the
+// peer is done, and send it with the result. The last three arguments are those of skidline_peer_result_json.
+SkidlineCode skidline_peer_proof_json(SkidlinePeer peer,
+                                      char *text,
+                                      size_t size,
+                                      size_t *needed);
+
+// Checks such a proof, such as proof.json in a data folder, trusting only the roster.
+SkidlineCode skidline_verify_proof(const char *proof_path,
+                                   const char *roster_path,
+                                   SkidlineConviction *out);
 
 // Draws a secret key into a new file that only its owner can read.
 SkidlineCode skidline_create_key(const char *key_path, SkidlinePublicKey *out);
 
 // Gives the default settings.
 SkidlineCode skidline_default_config_v2(SkidlineConfig *out);
+
+// Gives settings with no input delay, and up to 8 frames of rollback. Hide those with skidline_peer_effects and skidline_peer_correction.
+SkidlineCode skidline_responsive_config(SkidlineConfig *out);
 
 // Checks a result file, such as result.json in a data folder, trusting only the roster.
 SkidlineCode skidline_verify_v2(const char *result_path,
@@ -457,6 +1010,9 @@ SkidlineCode skidline_peer_unsaved(SkidlinePeer peer, char *text, size_t size, s
 
 // Gives the figures. Cheap enough for every frame.
 SkidlineCode skidline_peer_stats_v2(SkidlinePeer peer, SkidlineStats *out);
+
+// Gives the summary, at any time.
+SkidlineCode skidline_peer_summary(SkidlinePeer peer, SkidlineSummary *out);
 
 #ifdef __cplusplus
 }  // extern "C"

@@ -29,6 +29,8 @@ pub enum Code {
     OtherBuild,
     /// Another process on this machine is racing in this seat. Nothing has been sent. Show the error.
     SeatTaken,
+    /// The party or league can't do that just now, and is as it was: this player is not the host, there is no race, or too much is unsent.
+    NotNow,
 }
 
 pub struct Failure(pub Code, pub String);
@@ -86,18 +88,40 @@ pub unsafe fn fill<T>(out: *mut T, make: impl FnOnce() -> Result<T, Failure>) ->
     })
 }
 
+/// Writes as many of `items` as there is `room` for, and says how many there are.
+pub unsafe fn copy_all<T>(
+    items: impl ExactSizeIterator<Item = T>,
+    out: *mut T,
+    room: usize,
+) -> Result<usize, Failure> {
+    if room > 0 {
+        usable(out, "the array")?;
+    }
+    let count = items.len();
+    items.take(room).enumerate().for_each(|(at, item)| unsafe { out.add(at).write(item) });
+    Ok(count)
+}
+
 pub unsafe fn text<'a>(pointer: *const c_char, name: &str) -> Result<&'a str, Failure> {
     usable(pointer, name)?;
     let text = unsafe { CStr::from_ptr(pointer) }.to_str();
     text.map_err(|_| Code::BadArgument.of(format_args!("{name} is not UTF-8")))
 }
 
+pub unsafe fn optional_text<'a>(
+    pointer: *const c_char,
+    name: &str,
+) -> Result<Option<&'a str>, Failure> {
+    (!pointer.is_null()).then(|| unsafe { text(pointer, name) }).transpose()
+}
+
 pub unsafe fn path<'a>(pointer: *const c_char, name: &str) -> Result<&'a Path, Failure> {
     unsafe { text(pointer, name) }.map(Path::new)
 }
 
-/// The text, which must be shorter than `N`, padded with zeros.
+/// As much of the text as leaves room for a zero, padded with zeros.
 pub fn c_string<const N: usize>(text: impl Display) -> [c_char; N] {
-    let mut bytes = text.to_string().into_bytes().into_iter();
+    let text = text.to_string();
+    let mut bytes = text[..text.floor_char_boundary(N - 1)].bytes();
     std::array::from_fn(|_| bytes.next().unwrap_or(0) as c_char)
 }

@@ -2,7 +2,7 @@
 
 use std::ffi::{CStr, c_char, c_void};
 
-use skidline_sync::{self as sync, BadRanking, Details, Frame, Seat, Seats};
+use skidline_sync::{self as sync, BadRanking, Details, Fields, Frame, Roster, Seat, Seats};
 
 use crate::boundary::{Code, Failure, guard, read};
 use crate::event::Event;
@@ -40,7 +40,7 @@ pub struct Input {
 pub struct Game {
     /// Passed to each callback. It must outlive the peer.
     pub user: *mut c_void,
-    /// From 1 byte to 256 MiB.
+    /// From 1 byte to 16 MiB, or no race will start.
     pub state_size: usize,
     /// How many seats the game has, as the roster must.
     pub seats: usize,
@@ -95,11 +95,34 @@ pub struct Game {
         ) -> usize,
     >,
     /// Optional: the name of this build, which must be the roster's "build" if it has one. Only
-    /// skidline_peer_join reads it.
+    /// the call that makes the peer reads it.
     pub build: *const c_char,
+    /// Optional: names the values in a state, for skidline_find_desync and skidline_check_determinism. It writes a
+    /// line of "name = value" for each, and as snprintf does returns the length of it all, even if that doesn't fit.
+    pub describe: Option<
+        unsafe extern "C" fn(
+            user: *mut c_void,
+            state: *const c_void,
+            text: *mut c_char,
+            size: usize,
+        ) -> usize,
+    >,
+    /// Optional: writes a number for each sound or spark that the frame which led to this state set off, and returns how many, even
+    /// if there is no `room` for all. See skidline_peer_effects. A number should say what and who, and not where or when.
+    pub effects: Option<
+        unsafe extern "C" fn(
+            user: *mut c_void,
+            state: *const c_void,
+            ids: *mut u64,
+            room: usize,
+        ) -> usize,
+    >,
+    /// Optional: with it, skidline_peer_free never blocks. While the race needs a peer that has been freed, its physics and any transport
+    /// go on, on a thread of the library's. This is then called, on either thread, and is the last use of `user`. A join that fails does not call it.
+    pub release: Option<unsafe extern "C" fn(user: *mut c_void)>,
 }
 
-// SAFETY: `user` is only handed back to the callbacks, on the thread that C chose to call from.
+// SAFETY: `user` is only handed back to the callbacks, on the thread that C chose to call from, or as `release` allows.
 unsafe impl Send for Game {}
 
 #[repr(C, align(16))]
@@ -113,12 +136,24 @@ impl Game {
             "the game needs start, step and ranking"
         } else if !(1..=LARGEST_STATE).contains(&game.state_size) {
             "state_size is not between 1 byte and 256 MiB"
-        } else if !(2..=MAX_SEATS).contains(&game.seats) {
-            "seats is not between 2 and 12"
+        } else if !(1..=MAX_SEATS).contains(&game.seats) {
+            "seats is not between 1 and 12"
         } else {
             return Ok(game);
         };
         Err(Code::BadArgument.of(problem))
+    }
+
+    pub fn has_size(&self, size: usize) -> Result<(), Failure> {
+        let problem = "size is not the game's state_size";
+        (size == self.state_size).then_some(()).ok_or_else(|| Code::BadArgument.of(problem))
+    }
+
+    pub fn fits(&self, roster: &Roster) -> Result<(), Failure> {
+        let problem = "the roster and the game have different numbers of seats";
+        (roster.seats().len() == self.seats)
+            .then_some(())
+            .ok_or_else(|| Code::BadArgument.of(problem))
     }
 
     /// A seat can't hold every byte, so this can't be left to the session. The boundary catches the panic.
@@ -134,6 +169,25 @@ impl Game {
     fn zeroed(&self) -> Vec<Block> {
         vec![Block([0; _]); self.state_size.div_ceil(size_of::<Block>())]
     }
+}
+
+/// Appends what `write` gives, which returns how many items it has. It is asked again if it had no `room` to spare.
+fn list<T: Copy + Default>(
+    items: &mut Vec<T>,
+    room: usize,
+    write: impl Fn(*mut T, usize) -> usize,
+) {
+    let first = items.len();
+    let mut ask = |room| {
+        items.resize(first + room, T::default());
+        write(items[first..].as_mut_ptr(), room)
+    };
+    let count = ask(room);
+    assert!(count < LARGEST_STATE, "a callback returned a length of {count}");
+    if count >= room {
+        ask(count + 1);
+    }
+    items.truncate(first + count);
 }
 
 fn flatten(inputs: &[Option<u64>]) -> [Input; MAX_SEATS] {
@@ -178,6 +232,27 @@ impl sync::Game for Game {
             block.0[..bytes.len()].copy_from_slice(bytes);
         }
         (bytes.len() == self.state_size).then_some(state)
+    }
+
+    fn describe(&self, state: &Vec<Block>, fields: &mut Fields) {
+        let Some(describe) = self.describe else { return };
+        let write = |text: *mut u8, size| unsafe {
+            describe(self.user, state.as_ptr().cast(), text.cast(), size)
+        };
+        let mut text = Vec::new();
+        list(&mut text, 1 << 16, write);
+        for line in String::from_utf8_lossy(&text).lines() {
+            let (name, value) = line.split_once('=').unwrap_or(("a line", line));
+            fields.add_text(name.trim(), value.trim());
+        }
+    }
+
+    fn effects(&self, state: &Vec<Block>, ids: &mut Vec<u64>) {
+        if let Some(effects) = self.effects {
+            list(ids, 64, |ids, room| unsafe {
+                effects(self.user, state.as_ptr().cast(), ids, room)
+            });
+        }
     }
 
     fn ranking(&self, state: &Vec<Block>) -> Option<Vec<Seat>> {
@@ -234,8 +309,16 @@ impl sync::Game for Game {
 
 /// Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
 ///
+<<<<<<< HEAD
 /// If a frame comes out differently, the code is INVALID and the error names the frame and byte.
 #[unsafe(export_name = "skidline_check_determinism_v2")]
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+/// If a frame comes out differently, the code is INVALID and the error names the frame and byte.
+#[unsafe(no_mangle)]
+=======
+/// If a frame comes out differently, the code is INVALID and the error names the frame, and the field or byte.
+#[unsafe(no_mangle)]
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 pub unsafe extern "C" fn skidline_check_determinism(
     game: *const Game,
     frames: u32,

@@ -11,13 +11,25 @@ compile_error!("panics are caught at the boundary, so they must unwind");
 
 mod abandonment;
 mod boundary;
+mod correction;
+mod desync;
 mod event;
 mod game;
 mod handles;
+mod holdup;
+mod league;
+mod leavers;
 mod lives;
+<<<<<<< HEAD
 mod outdated;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+mod party;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 mod peer;
+mod proof;
 mod race;
 mod result;
 mod stats;
+mod summary;
 mod transport;

@@ -10,7 +10,7 @@ use crate::game::Game;
 use crate::handles::{self, Peer};
 use crate::race::Statement;
 
-fn result(player: &Player<Game>) -> Result<&RaceResult, Failure> {
+pub fn result(player: &Player<Game>) -> Result<&RaceResult, Failure> {
     let result = player.ending().and_then(Ending::result);
     result.ok_or_else(|| Code::Invalid.of("this peer has no result"))
 }

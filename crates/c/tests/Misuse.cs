@@ -18,6 +18,8 @@ sealed class Counter : Game
     public override void Rank(ReadOnlySpan<byte> state, Span<byte> seats) => (Ranking ?? new byte[] { 0, 1 }).CopyTo(seats);
     public override bool IsOver(ReadOnlySpan<byte> state) => Ranking != null;
     public byte[] Ranking;
+    public bool IsFree;
+    public override bool RunsOnAnyThread => IsFree;
 
     public bool SawRemoval;
     public override void Notice(RaceEvent news) => SawRemoval |= news.Kind == EventKind.Removed;
@@ -80,15 +82,31 @@ static class Misuse
     }
 
     // The other duellist can record a removal only with the leaver's vote.
+<<<<<<< HEAD
     static void DisposingLeavesPolitely(bool aSendFails)
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    static void DisposingLeavesPolitely()
+=======
+    static void DisposingLeavesPolitely(bool runsOnAnyThread)
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     {
         ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
         Func<string, Pipe, Options> seat = (name, pipe) =>
+<<<<<<< HEAD
             new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name + aSendFails, Transport = pipe };
         Counter leaving = new Counter(), staying = new Counter();
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name, Transport = pipe };
+        Counter leaving = new Counter(), staying = new Counter();
+=======
+            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name, Transport = pipe };
+        Counter leaving = new Counter { IsFree = runsOnAnyThread }, staying = new Counter();
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         var leaver = new Peer(leaving, seat("zürich", new Pipe { In = back, Out = there }));
         var stayer = new Peer(staying, seat("other", new Pipe { In = there, Out = back }));
         for (; leaver.Refresh(0).Frame < 9; Thread.Sleep(8)) stayer.Refresh(0);
+        // The stayer is on this thread, so a Dispose that waited for it would get no vote.
+        if (runsOnAnyThread) leaver.Dispose();
         var thread = leaver.DisposeInBackground();
         var failures = aSendFails ? 1 : 0;
         Pipe.OnSend = pipe =>
@@ -96,13 +114,25 @@ static class Misuse
             if (pipe.Out == there && failures-- > 0) throw new IOException();
         };
         while (!staying.SawRemoval && !stayer.Refresh(0).Done) Thread.Sleep(8);
+<<<<<<< HEAD
         if (aSendFails) Throws<IOException>(leaver.Dispose);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+        if (runsOnAnyThread) Leavers.Wait();
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         leaver.Dispose();
+<<<<<<< HEAD
         Pipe.OnSend = null;
         Expect(staying.SawRemoval && !leaving.SawRemoval && !thread.IsAlive);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        Expect(staying.SawRemoval && !leaving.SawRemoval && !thread.IsAlive);
+=======
+        Expect(staying.SawRemoval && !leaving.SawRemoval && !thread.IsAlive && Leavers.AreDone);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         stayer.Abandon();
     }
 
+<<<<<<< HEAD
     static void FailASend(Pipe pipe)
     {
         var sends = 0;
@@ -260,6 +290,42 @@ static class Misuse
             peer.Dispose();
             Expect(Array.TrueForAll(leavers, it => it == leavers[0] && !it.IsAlive));
         }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    static void AClosedPartyRacesOverItsOwnTransportEvenOnceItIsDisposedOf(string[] keys)
+    {
+        ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
+        var invitation = Party.ClosedInvitation("misuse", keys);
+        var options = new PartyOptions { KeyPath = "zürich.key", Name = "Zoë", Transport = new Pipe { In = back, Out = there } };
+        Expect(Throws<SkidlineException>(() => Party.Host(options)).Code == Code.BadArgument);
+        Expect(Throws<SkidlineException>(() => Party.Join(options, invitation + "a")).Code == Code.BadArgument);
+        Expect(Throws<SkidlineException>(() => Party.ClosedInvitation("misuse", new[] { "key" })).Code == Code.BadArgument);
+        var host = Party.Join(options, invitation);
+        var guest = Party.Join(new PartyOptions { KeyPath = "other.key", Transport = new Pipe { In = there, Out = back } }, invitation);
+        Expect(Throws<SkidlineException>(() => host.Choose(new byte[Race.MaxChoice + 1])).Code == Code.BadArgument);
+        Expect(Throws<SkidlineException>(() => host.Race(new Counter(), "early")).Code == Code.NotNow);
+        var parties = new[] { host, guest };
+        foreach (var party in parties) party.SetReady(true);
+        while (host.Members().Length < 2 || guest.Members().Length < 2 || !host.Overview().CanStartWithAll) Thread.Sleep(8);
+        Expect(guest.Members()[0].Person.Name == "Zoë" && guest.Members()[0].IsHost && guest.Members()[1].Person.Key == keys[1]);
+        Expect(Throws<SkidlineException>(guest.Start).Code == Code.NotNow);
+        Expect(guest.WayBack() == invitation);
+        Expect(Throws<SkidlineException>(() => host.StartWithout("key")).Code == Code.BadArgument);
+        Expect(Throws<SkidlineException>(() => guest.StartWithout(keys[0])).Code == Code.NotNow);
+        host.Start();
+        var peers = new Peer[2];
+        for (var at = 0; peers[0] == null || peers[1] == null; at = 1 - at)
+        {
+            if (!parties[at].Poll(out var news)) Thread.Sleep(2);
+            if (news.Kind == NewsKind.Load) parties[at].Loaded();
+            if (news.Kind == NewsKind.Go) peers[at] = parties[at].Race(new Counter(), "party-" + at);
+        }
+        foreach (var party in parties) party.Dispose();
+        Expect(Throws<SkidlineException>(host.Start).Code == Code.BadHandle);
+        GC.Collect();
+        for (; peers[0].Refresh(0).Frame < 30; Thread.Sleep(8)) Expect(!peers[1].Refresh(0).Done);
+        foreach (var peer in peers) peer.Abandon();
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     static string Mistake(params byte[] ranking) => Throws<SkidlineException>(
@@ -305,6 +371,7 @@ static class Misuse
         DisposingLeavesPolitely(false);
         WriteRoster(keys);
         DisposingLeavesPolitely(true);
+<<<<<<< HEAD
         WriteRoster(keys);
         APeerWhoseSendHasFailedLeavesPolitely(false);
         WriteRoster(keys);
@@ -323,5 +390,14 @@ static class Misuse
         WhatAGameThrowsAsItLeavesComesBackOnce(false);
         WriteRoster(keys);
         ATransportThatDisposesOfItsLeaverIsToldThatItIsBusy();
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        DisposingLeavesPolitely();
+=======
+        AClosedPartyRacesOverItsOwnTransportEvenOnceItIsDisposedOf(keys.Split(new[] { '"', ',', ' ' }, StringSplitOptions.RemoveEmptyEntries));
+
+        var conviction = Race.VerifyProof("proof.json", "field.json");
+        Expect(conviction.HasCheated(2) && !conviction.HasCheated(1));
+        Expect(Throws<SkidlineException>(() => Race.VerifyProof("proof.json", "roster.json")).Code == Code.Invalid);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 }

@@ -103,6 +103,35 @@ static void impossible_details(void) {
     for (int seat = 0; seat < 2; seat++) EXPECT(OK, skidline_peer_abandon(peers[seat]));
 }
 
+static void release(void *times) {
+    EXPECT(BUSY, skidline_leavers_wait());
+    ++*(int *)times;
+}
+
+// Its rival is on this thread, so a free that waited for that would leave it no result.
+static void a_game_with_release_is_freed_at_once_and_still_votes(void) {
+    int released[2] = {0, 0};
+    SkidlinePeer peers[2];
+    for (int seat = 0; seat < 2; seat++) {
+        SkidlineGame game = GAME;
+        game.details = NULL, game.user = &released[seat], game.release = release;
+        SkidlineOptions options = {.key_path = seat ? "1.key" : "0.key", .roster_path = "roster.json", .data_path = seat ? "1" : "0"};
+        EXPECT(OK, skidline_peer_join(&game, &options, &peers[seat]));
+    }
+    size_t staying;
+    EXPECT(OK, skidline_peer_free(peers[0]));
+    EXPECT(OK, skidline_leavers(&staying));
+    expect(staying == 1, "it stays");
+    SkidlineRefresh refreshed = {.done = false};
+    for (uint8_t state; !refreshed.done; nanosleep(&(struct timespec){.tv_nsec = 8000000}, NULL))
+        EXPECT(OK, skidline_peer_refresh(peers[1], 0, NULL, &state, 1, &refreshed));
+    expect(refreshed.status == SKIDLINE_STATUS_FINISHED, "a result");
+    EXPECT(OK, skidline_leavers_wait());
+    expect(released[0] == 1 && released[1] == 0, "only the leaver is released");
+    EXPECT(OK, skidline_peer_abandon(peers[1]));
+    expect(released[1] == 1, "so is one that is abandoned");
+}
+
 // Or a supervisor could run the race once for each child.
 static void a_forked_child_has_no_first_life(void) {
     int status;
@@ -135,5 +164,7 @@ int main(int argc, char **argv) {
     free_from_the_transport();
     write_roster("drawn", argv + 1);
     impossible_details();
+    write_roster("left", argv + 1);
+    a_game_with_release_is_freed_at_once_and_still_votes();
     return 0;
 }

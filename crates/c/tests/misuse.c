@@ -188,6 +188,10 @@ static void other_settings(void) {
     expect(strcmp(text, "the input delay differs from that of seat 1") == 0, text);
     EXPECT(OK, skidline_peer_reason(peer, text, 4));
     expect(strcmp(text, "the") == 0, text);
+    SkidlineHoldup holdup;
+    EXPECT(OK, skidline_peer_holdup(peer, &holdup));
+    expect(holdup.left_ms == -1 && !holdup.missing[1], "no holdup in a race that never began");
+    EXPECT(INVALID, skidline_peer_finish_unranked(peer));
     EXPECT(OK, skidline_peer_free(peer));
     EXPECT(OK, skidline_peer_free(other));
 }

@@ -13,6 +13,7 @@ use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
 
 use skidline_net::{DataFolder, Player, RosterFile, Threads, Udp, create_key, fresh_life};
+use skidline_protocol::fixture;
 use skidline_sync::{
     Config, Details, Frame, Game, Life, Outcome, Roster, Seat, Seats, SecretKey, Setup, Statement,
 };
@@ -27,6 +28,11 @@ const CALM: Duration = Duration::from_millis(250);
 /// The game of `examples/race.c`, written again in Rust.
 struct Rowing;
 
+thread_local! {
+    /// A frame in which this thread's game goes wrong.
+    static WRONG_AT: std::cell::Cell<Option<Frame>> = const { std::cell::Cell::new(None) };
+}
+
 impl Game for Rowing {
     type State = [u32; 4];
     type Input = u64;
@@ -39,7 +45,8 @@ impl Game for Rowing {
         [0; 4]
     }
 
-    fn step(&mut self, river: &mut [u32; 4], _: Frame, pulls: &[Option<u64>]) {
+    fn step(&mut self, river: &mut [u32; 4], frame: Frame, pulls: &[Option<u64>]) {
+        river[2] += u32::from(WRONG_AT.get() == Some(frame));
         for (distance, pull) in river.iter_mut().zip(pulls) {
             *distance += pull.unwrap_or(0).min(2000) as u32;
         }
@@ -430,6 +437,11 @@ fn a_transport_can_not_free_its_peer_and_impossible_details_are_broken() {
 fn no_exception_crosses_the_library_and_no_callback_needs_code_made_at_run_time() {
     let folder = tempfile::tempdir().unwrap();
     let mut misuse = compile_sharp("tests/Misuse.cs", folder.path())();
+    let field = fixture::Field::after(&[]);
+    let proof = skidline_sync::LateProof::new(&field.log, vec![field.equivocation(2)]);
+    std::fs::write(folder.path().join("proof.json"), proof.to_json()).unwrap();
+    let roster = RosterFile { roster: fixture::roster("field"), addresses: Vec::new() };
+    roster.write(&folder.path().join("field.json")).unwrap();
     // Like IL2CPP, Mono's full AOT refuses a callback that is not static and marked.
     std::fs::copy("/usr/lib/mono/4.5/mscorlib.dll", folder.path().join("mscorlib.dll")).unwrap();
     for assembly in ["mscorlib.dll", "Skidline.dll", "program.exe"] {
@@ -475,6 +487,7 @@ fn ten_c_peers_and_two_in_c_sharp_come_to_one_result() {
 }
 
 #[test]
+<<<<<<< HEAD
 #[ignore = "needs a C compiler"]
 fn a_second_launch_is_told_of_the_first_and_not_of_its_port() {
     let folder = tempfile::tempdir().unwrap();
@@ -509,4 +522,73 @@ fn a_second_launch_is_told_of_the_first_and_not_of_its_port() {
     third.kill().unwrap();
     let said = third.wait_with_output().unwrap().stderr;
     assert!(greeting.is_ok(), "{}", String::from_utf8_lossy(&said));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+#[ignore = "needs a C compiler and Mono"]
+fn c_and_c_sharp_name_the_frame_and_the_field_of_a_desync() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, lives) = (folder.path(), [(); 4].map(|()| fresh_life()));
+    let keys = [(); 4].map(|()| skidline_net::fresh_key());
+    let roster = &RosterFile {
+        roster: Roster::new("leak", &keys.each_ref().map(SecretKey::public), &lives).unwrap(),
+        addresses: (7300..7304).map(|port| Some(address(port))).collect(),
+    };
+    std::thread::scope(|scope| {
+        for (seat, key) in keys.into_iter().enumerate() {
+            scope.spawn(move || {
+                WRONG_AT.set((seat == 1).then_some(Frame(200)));
+                row_in_rust(key, lives[seat], roster, &folder.join(seat.to_string()))
+            });
+        }
+    });
+    let mut c = Command::new(compile("examples/race.c", "libskidline_c.a", folder));
+    let mut sharp = compile_sharp("csharp/Rowing.cs", folder)();
+    for command in [c.arg("--desync"), sharp.args(["--desync", "4"])] {
+        let said = command.args(["0", "1"]).current_dir(folder).output().unwrap();
+        let found = "1: first differs from this machine in frame 200\n  distance[2] is ";
+        assert!(String::from_utf8_lossy(&said.stdout).contains(found), "{said:?}");
+    }
+}
+
+/// The first of the `programs` hosts. Says how many corrections each has smoothed.
+fn cup(folder: &Path, name: &str, programs: &mut [Command]) -> Vec<u32> {
+    let (players, mut invitation) = (programs.len(), None);
+    let members = Vec::from_iter(programs.iter_mut().enumerate().map(|(at, program)| {
+        program.args([format!("{name}-{at}"), players.to_string()]).args(&invitation);
+        let mut child = program.current_dir(folder).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        invitation.get_or_insert_with(|| lines.next().unwrap().unwrap());
+        Rower { child, life: Life::default(), lines }
+    }));
+    let said = Vec::from_iter(members.into_iter().map(Rower::said));
+    let agreed = |said: &str| {
+        let lines =
+            said.lines().filter(|it| it.contains(" on the Thames") || it.starts_with("cup: "));
+        Vec::from_iter(lines.map(String::from))
+    };
+    assert_eq!(agreed(&said[0]).len(), 4 + players);
+    Vec::from_iter(said.iter().map(|its| {
+        assert_eq!(agreed(its), agreed(&said[0]));
+        assert_eq!(its.matches("says good luck").count(), 4 * (players - 1));
+        let counts = its.lines().last().unwrap().split(' ').filter_map(|it| it.parse().ok());
+        let [predicted, confirmed, cancelled, corrections] = Vec::<u32>::from_iter(counts)[..]
+        else {
+            panic!()
+        };
+        assert!(confirmed > 0 && predicted == confirmed + cancelled && !its.contains("cheated"));
+        corrections
+    }))
+}
+
+#[test]
+#[ignore = "needs a C compiler and Mono"]
+fn c_and_c_sharp_race_a_cup_together_and_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let program = compile("examples/cup.c", "libskidline_c.a", folder);
+    let (c, sharp) = (|| Command::new(&program), compile_sharp("csharp/Cup.cs", folder));
+    let corrections = cup(folder, "crew", &mut [c(), sharp(), c(), sharp()]);
+    assert!(corrections.iter().sum::<u32>() > 0);
+    cup(folder, "alone", &mut [sharp()]);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

@@ -17,17 +17,12 @@ mod watch;
 
 // What they share.
 mod entry;
-mod impaired;
-mod launcher;
-mod orders;
-mod system;
-mod tail;
 
 use std::process::ExitCode;
 
 use clap::Parser;
 use skidline_kart::Skidline;
-use skidline_workbench::{check, population, report, run, search, sim, verify};
+use skidline_workbench::{check, desync, population, report, run, search, sim, verify};
 
 /// Peer-to-peer kart races with no server, and the tools to prove that they are fair.
 ///
@@ -69,6 +64,8 @@ enum Command {
     Verify(verify::VerifyArgs),
     /// Runs a race again from its signed inputs, and confirms its result.
     Replay(replay::ReplayArgs),
+    /// Names the first frame and the fields in which players' states differed, from their data folders.
+    Desync(desync::DesyncArgs),
     /// Makes a player's key.
     Keygen(keys::KeygenArgs),
     /// Makes the roster of a race from the entries that its peers have announced.
@@ -104,9 +101,10 @@ fn main() -> ExitCode {
         Command::Report(args) => report::report::<Skidline>(args),
         Command::Verify(args) => verify::verify(args),
         Command::Replay(args) => replay::replay(args),
+        Command::Desync(args) => desync::desync::<Skidline>(args),
         Command::Keygen(args) => keys::keygen(args),
         Command::Roster(args) => keys::roster(args),
-        Command::RacePeer { feed } => peer::launched(feed),
+        Command::RacePeer { feed } => skidline_launcher::peer::launched::<Skidline>(feed),
         #[cfg(target_os = "linux")]
         Command::BarePeer(args) => race::floor::bare_peer(args),
     })

@@ -5,8 +5,7 @@ use std::ffi::OsString;
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result};
-
-use crate::system::become_program;
+use skidline_launcher::system::become_program;
 
 #[derive(clap::Args)]
 #[command(disable_help_flag = true)]

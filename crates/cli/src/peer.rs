@@ -1,153 +1,231 @@
-//! `peer`, and the processes of `race`: the lab's racer on a real socket and a real clock.
+//! `skidline peer`: one seat, on the real network as it is.
 
-mod by_hand;
-mod holds;
-mod launched;
-mod machine;
 mod settings;
-mod traced;
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{self, Receiver};
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::thread;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use skidline_lab::trace::{Line, Outcome};
-use skidline_net::{DataFile, Endpoint, Peer, Transport, now};
-use skidline_sync::{Ending, Tick};
-use skidline_terminal::{Flag, Warnings};
+use anyhow::{Context, Result, bail, ensure};
+use skidline_lab::plan::Plan;
+use skidline_lab::seed::Seed;
+use skidline_lab::trace::Outcome;
+use skidline_launcher::peer::{Hooks, TraceFile, Traced, drive, pass_on};
+use skidline_launcher::system::{clock_name, die_with};
+use skidline_net::{
+    DataFolder, Peer, RosterFile, Saved, SeatLock, Udp, fresh_life, read_key, read_text,
+};
+use skidline_sync::{Ending, Obstacle, Roster, Seat, SecretKey, Tick};
+use skidline_terminal::{Flag, SIGINT, never_wait_to_print, say, warn};
+use skidline_watch::{Address, Link};
+use skidline_window::grandstand::{HoldBack, announce};
+use skidline_workbench::verify::describe;
 
-use crate::system::{sit_out_pause, thread_cpu_time, watch_pauses};
-pub use by_hand::{LOOK_FOR_ROSTER, PeerArgs, by_hand};
-use holds::Holds;
-pub use launched::launched;
-use machine::{Lateness, RealMachine};
+use crate::entry::{Entry, HOW_TO_ANNOUNCE};
 pub use settings::Settings;
-use traced::Traced;
 
-/// What one kind of peer does around each tick.
-trait Hooks<T> {
-    fn before_tick(&mut self, _peer: &mut Peer<Traced, T>) -> Result<()> {
-        Ok(())
-    }
-    fn after_tick(&mut self, _racer: &Traced, _tick: &Tick) -> Result<()> {
-        Ok(())
-    }
-    fn leaving(&mut self) {}
-    /// There is a record of abandonment on disk.
-    fn abandoned(&mut self) {}
-    /// The race is over for this seat, and any result is on disk or has been warned of.
-    fn ended(&mut self, _outcome: Outcome, _ending: &Ending) {}
+/// How often a peer that has announced itself looks for its roster.
+pub const LOOK_FOR_ROSTER: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct PeerArgs {
+    /// This player's key file, from `keygen`.
+    #[arg(long)]
+    key: PathBuf,
+    /// The roster of the race.
+    #[arg(long)]
+    roster: PathBuf,
+    /// If the roster is not there yet, print this process's entry for `skidline roster`, and wait for
+    /// the file. Only the processes whose entries are in a roster can start its race.
+    // A race can't start without it, and it costs no time in one. It is off so that a restart whose roster is missing
+    // is an error, and not a wait. Turn it on for a first launch. See `journal/bugs/W1-a-race-is-run-twice.md`.
+    #[arg(long)]
+    announce: bool,
+    /// The folder that gets result.json, or abandonment.json if the race breaks off.
+    #[arg(long)]
+    data: PathBuf,
+    /// The address to listen on [default: this seat's in the roster]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The trace file to append to.
+    #[arg(long, default_value = if cfg!(windows) { "NUL" } else { "/dev/null" })]
+    trace: PathBuf,
+    /// Always send to this seat here, as through a proxy. Other seats are sought at the roster's
+    /// address, and followed if they move.
+    #[arg(long = "peer", value_name = "SEAT=IP:PORT", value_parser = pin, value_delimiter = ',')]
+    pinned: Vec<(Seat, SocketAddr)>,
+    /// Feed two spectators from this address, and print the link for `skidline watch`.
+    // It lets others watch. Two spectators took a racer's stall on `world` from 0.35 to 0.36%, and each takes 37
+    // kbit/s. It is off since they learn the player's address, and could coach. Turn it on for a race that is meant to
+    // be seen. See `journal/watching.md`.
+    #[arg(long, value_name = "IP:PORT")]
+    feed: Option<SocketAddr>,
+    #[command(flatten)]
+    hold_back: HoldBack,
+    #[command(flatten)]
+    settings: Settings,
+    /// The process to die with.
+    #[arg(long, hide = true)]
+    launcher: Option<u32>,
 }
 
-/// Races and lingers, leaving politely when `quit` is raised. Says whether the trace is whole.
-fn drive<T: Transport>(
-    mut peer: Peer<Traced, T>,
-    quit: &Flag,
-    hooks: &mut impl Hooks<T>,
-) -> Result<bool> {
-    let (tell, game_holds) = mpsc::channel();
-    let Some(mut driver) = peer.session_mut().racer.split_off(RealMachine) else {
-        return talk(peer, quit, hooks, &game_holds);
+fn pin(text: &str) -> Result<(Seat, SocketAddr)> {
+    let (seat, address) = text.split_once('=').context("expected SEAT=IP:PORT")?;
+    Ok((Seat::try_from(seat.parse::<u8>()?).map_err(anyhow::Error::msg)?, address.parse()?))
+}
+
+pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
+    never_wait_to_print();
+    args.launcher.map(die_with).transpose()?;
+    let quit = Flag::to_leave(&[SIGINT])?;
+    let (key, life) = (read_key(&args.key)?, fresh_life());
+    if args.announce && !args.roster.exists() {
+        let address = args.listen.filter(|it| !it.ip().is_unspecified() && it.port() != 0);
+        args.settings.scenario()?;
+        say!("{}", Entry { key: key.public(), life: Some(life), address });
+        if !await_roster(&args.roster, &quit) {
+            return Ok(ExitCode::SUCCESS);
+        }
+    }
+    let file = RosterFile::read(&args.roster)?;
+    let roster = &file.roster;
+    if let Err(refusal) = check_fit(roster, &args.roster) {
+        // A race that ended before an upgrade still has its result.
+        let saved = DataFolder::new(&args.data).saved_result(roster);
+        let statement = saved.ok_or(refusal)?;
+        TraceFile::start(&args.trace, clock_name()).end_at_once(&statement);
+        say!("{}", describe(&statement));
+        return Ok(ExitCode::SUCCESS);
+    }
+    let seat = roster.seat_of(&key.public());
+    let seat =
+        seat.with_context(|| format!("the key in {} is not in the roster", args.key.display()))?;
+    let pinned = BTreeMap::from_iter(args.pinned.iter().copied());
+    if let Some(seat) = pinned.keys().find(|&&seat| !roster.seats().contains(seat)) {
+        bail!("--peer: the roster has no seat {seat}");
+    }
+    let plan = plan(&args, roster, seat, key)?;
+    let lock = SeatLock::take(roster, seat, life)?;
+    let data = DataFolder::new(&args.data);
+    let saved = data.saved(roster)?;
+    let listen = args.listen.or(file.address(seat));
+    let listen = listen.context("the roster has no address for this seat, so give --listen")?;
+    let socket = UdpSocket::bind(listen).with_context(|| format!("can't listen on {listen}"))?;
+    let trace = TraceFile::start(&args.trace, clock_name());
+    let open_feed = |racer: &mut Traced| {
+        let Some(address) = args.feed else { return anyhow::Ok(()) };
+        let mut feed = racer.feed(address, args.hold_back.span())?;
+        if feed.ip().is_unspecified() {
+            feed.set_ip(file.address(seat).unwrap_or(listen).ip());
+        }
+        announce(&Link::new(roster, vec![Address::Udp(feed)]));
+        Ok(())
     };
-    let done = AtomicBool::new(false);
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            let mut holds = Holds::new(now(), thread_cpu_time);
-            while let Some(at) = driver.next_refresh().filter(|_| !done.load(Relaxed)) {
-                let at_work = holds.handle_sleep(now(), at);
-                thread::sleep(at - now());
-                sit_out_pause();
-                for line in at_work.into_iter().chain(holds.handle_wake(now())) {
-                    tell.send(line).expect("the receiver outlives this thread");
-                }
-                driver.refresh();
-            }
-        });
-        let talked = catch_unwind(AssertUnwindSafe(|| talk(peer, quit, hooks, &game_holds)));
-        done.store(true, Relaxed);
-        talked.unwrap_or_else(|panic| resume_unwind(panic))
-    })
+
+    if let Some(saved) = saved {
+        drop(lock);
+        let is_fresh = saved.is_fresh(&plan.config);
+        let Saved { result, statement, unsaved, .. } = saved;
+        trace.end_at_once(&statement);
+        unsaved.inspect(|warning| warn!("warning: {warning}"));
+        say!("{}", describe(&statement));
+        // The process that saved it may have been killed while a straggler still needed it.
+        if is_fresh {
+            let mut racer = Traced::new(&plan, seat, 0, fresh_life(), TraceFile::nowhere())?;
+            racer.racer.recall_result(result)?;
+            open_feed(&mut racer)?;
+            pass_on(racer, Udp::new(socket, file.routes(&pinned))?, &quit, |_, _| Ok(()))?;
+        }
+    } else {
+        if !roster.may_start(seat, life) {
+            warn!(
+                "the roster names another process for this seat, so this one can join the race but not start it"
+            );
+        }
+        let udp = Udp::new(socket, file.routes(&pinned))?;
+        let mut racer = Traced::new(&plan, seat, 0, life, trace)?;
+        open_feed(&mut racer)?;
+        let peer = Peer::new(racer, udp, data.clone());
+        let lock = Some(lock);
+        drive(peer, &quit, &mut Announcer { roster, data, lock, told: None, has_record: false })?;
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
-/// Lingers with a recalled result, and writes nothing.
-fn pass_on<T: Transport>(
-    mut racer: Traced,
-    mut line: T,
-    quit: &Flag,
-    mut before_tick: impl FnMut(&mut Traced, &mut T) -> Result<()>,
-) -> Result<()> {
-    while !quit.is_raised() {
-        before_tick(&mut racer, &mut line)?;
-        let mut homes = Vec::new();
-        line.receive(|it| {
-            homes.extend(racer.receive(now(), it.at, it.bytes).zip(Some(it.source)))
-        })?;
-        homes.into_iter().for_each(|(seat, source)| line.follow(seat, source));
-        let Some(wake) = racer.tick(now(), |to, bytes| line.send(to, bytes)).wake else {
-            racer.see_off_spectators();
-            break;
-        };
-        line.flush();
-        line.wait(wake)?;
-    }
+/// Whether this program may race the roster that is at `path`.
+fn check_fit(roster: &Roster, path: &Path) -> Result<()> {
+    roster.check_build(skidline_kart::BUILD)?;
+    ensure!(roster.starts_once(), "{} names no first lives. {HOW_TO_ANNOUNCE}", path.display());
     Ok(())
 }
 
-/// The thread that talks. Unless the game has a thread of its own, it does everything.
-fn talk<T: Transport>(
-    mut peer: Peer<Traced, T>,
-    quit: &Flag,
-    hooks: &mut impl Hooks<T>,
-    game_holds: &Receiver<Line>,
-) -> Result<bool> {
-    let mut was_paused = watch_pauses()?;
-    let mut holds = Holds::new(peer.session().trace.started, thread_cpu_time);
-    let mut lateness = Lateness::new();
-    let (mut warnings, mut told, mut ended) = (Warnings::default(), false, false);
-    let mut left = false;
-    loop {
-        if !left && quit.is_raised() {
-            left = true;
-            hooks.leaving();
-            peer.session_mut().racer.leave();
+/// Waits until the file is there and whole. Says no if the player leaves first.
+fn await_roster(path: &Path, quit: &Flag) -> bool {
+    // A copy that is under way ends too soon. Any other fault is for whoever reads it to report.
+    let is_cut_short = |json: String| {
+        serde_json::from_str::<serde_json::Value>(&json).is_err_and(|error| error.is_eof())
+    };
+    while !path.exists() || read_text(path).is_ok_and(is_cut_short) {
+        if quit.is_raised() {
+            return false;
         }
-        hooks.before_tick(&mut peer)?;
-        let tick = peer.tick().context("the socket failed")?;
-        hooks.after_tick(peer.session(), &tick)?;
-        warnings.update(peer.unsaved());
-        let is_unsaved = peer.unsaved().iter().any(|it| it.file == DataFile::Abandonment);
-        if peer.abandonment().is_some() && !is_unsaved {
-            hooks.abandoned();
+        thread::sleep(LOOK_FOR_ROSTER);
+    }
+    true
+}
+
+/// A plan with the real roster and key. The track comes from the race's name, which all peers share.
+fn plan(args: &PeerArgs, roster: &Roster, seat: Seat, key: SecretKey) -> Result<Plan> {
+    let mut plan = Plan::new(args.settings.scenario()?, Seed(0).derive(roster.race(), 0));
+    plan.config = args.settings.config();
+    plan.roster = roster.clone();
+    plan.keys[seat] = key;
+    Ok(plan)
+}
+
+/// Prints what holds up the race, and how it ended. Until then it holds the seat.
+struct Announcer<'a> {
+    roster: &'a Roster,
+    data: DataFolder,
+    lock: Option<SeatLock>,
+    told: Option<Obstacle>,
+    has_record: bool,
+}
+
+impl Hooks<Udp> for Announcer<'_> {
+    fn after_tick(&mut self, traced: &Traced, _: &Tick) -> Result<()> {
+        self.lock.iter_mut().for_each(SeatLock::beat);
+        let obstacle = traced.racer.obstacle();
+        if std::mem::replace(&mut self.told, obstacle) != obstacle {
+            obstacle.inspect(|obstacle| warn!("waiting: {obstacle}"));
         }
-        // Whoever reads an `end` may look for the result, so a slow disk gets all of its time first.
-        if !ended && peer.ending().is_some() && !peer.is_saving() {
-            ended = true;
-            peer.session_mut().end(&lateness);
+        Ok(())
+    }
+
+    fn abandoned(&mut self) {
+        if !std::mem::replace(&mut self.has_record, true) {
+            warn!("the record of abandonment is {}", self.data.abandonment_path().display());
         }
-        if !told && let Some((ending, end)) = peer.ending().zip(peer.session().racer.end()) {
-            told = true;
-            hooks.ended(end.outcome, ending);
+    }
+
+    fn leaving(&mut self) {
+        skidline_terminal::explain_stay();
+    }
+
+    fn ended(&mut self, outcome: Outcome, ending: &Ending) {
+        self.lock = None;
+        match ending.result().map(|result| result.verify(self.roster)) {
+            Some(Ok(statement)) => say!("{}", describe(&statement)),
+            Some(Err(problem)) => say!("{outcome}; no valid result: {problem}"),
+            None if matches!(ending, Ending::NoQuorum(Obstacle::Settings { .. })) => {
+                say!("{outcome}; no result: {ending}")
+            }
+            None => say!(
+                "{outcome}; no result has reached this seat, though others may have one: {ending}"
+            ),
         }
-        let Some(wake) = tick.wake else {
-            let is_whole = peer.session_mut().trace.close();
-            peer.session_mut().see_off_spectators();
-            return Ok(is_whole);
-        };
-        let asleep = now();
-        let (due, at_work) = (wake.at.max(asleep), holds.handle_sleep(asleep, wake.at));
-        if peer.session().racer.has_one_thread() {
-            thread::sleep(wake.at - now());
-        } else {
-            peer.wait(wake)?;
-        }
-        // Being stopped is a fault of the scenario, not of the machine's scheduler.
-        let (is_fault, woken) = (was_paused(), now());
-        if !is_fault {
-            lateness.record(due, woken);
-        }
-        let held = at_work.into_iter().chain(holds.handle_wake(woken)).chain(game_holds.try_iter());
-        held.filter(|_| !ended).for_each(|line| peer.session_mut().trace.write(&line));
     }
 }

@@ -18,13 +18,13 @@ use skidline_lab::plan::Plan;
 use skidline_lab::record::race_name;
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
+use skidline_launcher::{Heat, Spawner};
 use skidline_net::{DataFolder, Player, Threads, fresh_life, now, unless_stuck};
 use skidline_sync::{PerSeat, Seat, Setup};
 use skidline_terminal::{Flag, SIGINT, SIGTERM, Warnings, never_wait_to_print, say, warn};
-use skidline_window::{BOT_NAMES, Key, Scene, Stage, Watched, Window};
+use skidline_window::{Key, Scene, Stage, Watched, Window};
 use skidline_workbench::run::make_room;
 
-use crate::launcher::{Heat, Spawner};
 use line::Line;
 
 /// The length of a race when no scenario is given.
@@ -57,6 +57,7 @@ pub fn play(args: PlayArgs) -> Result<ExitCode> {
         Some(path) => Scenario::load(path)?,
         None => Scenario { seconds: SECONDS, ..Scenario::built_in() },
     };
+    ensure!(!scenario.has_shared_line(), "line_of: only `sim` can put several seats on one line");
     let seat = args.seat.and_then(|seat| Seat::new(seat.into()));
     let seat = seat.or(scenario.steady().iter().next());
     let seat = seat.context("the scenario has a fault for every seat: choose one with --seat")?;
@@ -97,7 +98,8 @@ fn is_usable(out: &Path) -> bool {
 /// The title screen.
 fn grid(plan: &Plan, seat: Seat) -> Scene {
     let mut scene = Scene::new(Skidline::new(plan.rules()), seat);
-    let name = |other: Seat| if other == seat { "You" } else { BOT_NAMES[other.index()] };
+    let name =
+        |other: Seat| if other == seat { "You" } else { skidline_kart::BOT_NAMES[other.index()] };
     scene.names = PerSeat::from_fn(|other| name(other).into());
     scene.stage = Stage::Lobby(vec![
         format!("{} karts, one button, no server", plan.scenario.players),

@@ -3,15 +3,15 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
+use skidline_launcher::system::die_with;
 use skidline_terminal::never_wait_to_print;
 
 use crate::online::{OnlineArgs, hand_over};
-use crate::system::die_with;
 
 #[derive(clap::Args)]
 pub struct WatchArgs {
     #[command(flatten)]
-    watch: skidline_grandstand::WatchArgs,
+    watch: skidline_window::grandstand::WatchArgs,
     /// The process to die with.
     #[arg(long, hide = true)]
     launcher: Option<u32>,
@@ -24,5 +24,5 @@ pub fn watch(WatchArgs { watch: args, launcher }: WatchArgs) -> Result<ExitCode>
     never_wait_to_print();
     launcher.map(die_with).transpose()?;
     let link = args.link()?;
-    skidline_grandstand::watch(&args, &link, args.udp(&link)?)
+    skidline_window::grandstand::watch(&args, &link, args.udp(&link)?)
 }

@@ -27,7 +27,15 @@ fn so_they_do_over_webrtc() {
     race(env!("CARGO_BIN_EXE_coins-webrtc"), tempfile::tempdir().unwrap().path());
 }
 
-fn race(program: &str, folder: &Path) {
+#[test]
+fn with_no_input_delay_each_final_coin_is_confirmed_and_every_other_is_cancelled() {
+    let said = race(env!("CARGO_BIN_EXE_coins-responsive"), tempfile::tempdir().unwrap().path());
+    let [dings, predicted, confirmed, cancelled] =
+        ["ding!", "Predicted", "Confirmed", "Cancelled"].map(|it| said.matches(it).count());
+    assert_eq!((confirmed, predicted), (dings, dings + cancelled));
+}
+
+fn race(program: &str, folder: &Path) -> String {
     let mut guide = Command::new(program);
     let output = guide.current_dir(folder).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -37,4 +45,5 @@ fn race(program: &str, folder: &Path) {
     assert_eq!(outcomes, [outcomes[0]; 3]);
     assert!(outcomes[0].starts_with("Finished") && said.contains("ding!"), "{said}");
     assert!(folder.join("coins/seat-2/result.json").exists());
+    said
 }

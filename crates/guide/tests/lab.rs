@@ -54,3 +54,41 @@ fn the_fault_search_finds_nothing() {
         assert!(said.contains("12 races, 0 with a broken promise"), "{said}");
     }
 }
+
+#[test]
+fn it_races_as_real_processes() {
+    let said = lab(Path::new("."), "race ../../scenarios/metro.toml --seats 3 --set seconds=3");
+    assert!(said.contains("verified: finished at frame 179;"), "{said}");
+}
+
+/// That program rolls back further than the default allows, which the checker must learn from its traces.
+#[test]
+fn the_traces_of_its_own_players_are_checked_and_reported() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let run = |program: &str, arguments: &[&str]| {
+        Command::new(program).args(arguments).current_dir(folder).output().unwrap()
+    };
+    for _ in 0..2 {
+        assert!(run(env!("CARGO_BIN_EXE_coins-responsive"), &[]).status.success());
+    }
+    for whose in ["coins", "coins/seat-1", "coins/seat-2/earlier-1"] {
+        let said = lab(folder, &format!("check {whose}"));
+        assert!(said.contains("verified: finished at frame 239;"), "{said}");
+        lab(folder, &format!("report {whose}"));
+        assert!(folder.join(whose).join("report.html").exists());
+    }
+
+    let check = || run(env!("CARGO_BIN_EXE_coins-lab"), &["check", "coins"]);
+    let path = folder.join("coins/seat-0/trace.jsonl");
+    let trace = fs::read_to_string(&path).unwrap();
+    for (depth, status) in [(8, 0), (9, 1)] {
+        let deeper = trace.replacen("\"rollback\":0", &format!("\"rollback\":{depth}"), 1);
+        fs::write(&path, deeper).unwrap();
+        assert_eq!(check().status.code(), Some(status));
+    }
+    fs::rename(folder.join("coins/seat-2/earlier-1"), folder.join("coins/stray")).unwrap();
+    assert!(String::from_utf8_lossy(&check().stderr).contains("is of another race"));
+    fs::remove_file(path).unwrap();
+    assert!(String::from_utf8_lossy(&check().stderr).contains("has no trace"));
+}

@@ -1,4 +1,4 @@
-//! The guide's last steps: a league with the page's settings, and its players as processes.
+//! The released tutorial's players as processes, and the `BlockingClient` that they are made of.
 
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -7,15 +7,13 @@ use clap::Parser;
 use skidline_league::{League, Settings};
 use skidline_league_client::{BlockingClient, Entry, Error};
 use skidline_net::fresh_key;
-use skidline_sync::PublicKey;
+use skidline_sync::{Config, Finality, PublicKey};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
 /// It serves until the runtime is dropped.
 fn league(folder: &Path) -> (Runtime, String, PublicKey) {
-    let page = include_str!("../../../docs/guide.md");
-    let flags = page.lines().find_map(|line| line.split_once("-p skidline-league -- ")).unwrap().1;
-    let mut settings = Settings::parse_from(["league"].into_iter().chain(flags.split(' ')));
+    let mut settings = Settings::parse_from("league --seats 3 --seconds 4".split(' '));
     (settings.data, settings.database) = (folder.join("league"), None);
     let runtime = Runtime::new().unwrap();
     let league = runtime.block_on(League::open(settings)).unwrap();
@@ -57,7 +55,11 @@ fn a_race_that_too_few_come_to_is_called_off() {
     std::thread::scope(|scope| {
         for _no_show in 0..2 {
             let league = BlockingClient::connect(&url, key, fresh_key()).unwrap();
-            scope.spawn(move || league.queue(Entry::default(), || false).unwrap().unwrap().seconds);
+            scope.spawn(move || {
+                let called = league.queue(Entry::default(), || false).unwrap().unwrap();
+                let eager = Config { finality: Finality::Eager, ..Config::default() };
+                assert!(called.into_setup(eager).is_err_and(|it| it.to_string().contains("eager")));
+            });
         }
     });
     let said = String::from_utf8(ann.wait_with_output().unwrap().stderr).unwrap();

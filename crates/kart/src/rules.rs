@@ -7,7 +7,7 @@ use crate::dice::Dice;
 use crate::{Controls, Kart, METRE, PACE, Race, Track, ballast, contact};
 
 const MAX_SECONDS: u32 = 24 * 60 * 60;
-const MAX_STATE_BYTES: usize = 1 << 20;
+const MAX_STATE_BYTES: usize = 15 << 20;
 /// The longest that a race goes on after its winner.
 const MAX_RUN_OUT_FRAMES: i32 = 3 * FRAMES_PER_SECOND;
 /// A kart this far behind the leader gets the most help: a quarter more speed.
@@ -157,6 +157,13 @@ impl Game for Skidline {
             && karts.iter().all(Kart::is_in_range)
             && ballast.len() == self.rules.state_bytes;
         fits.then(|| Race { frame, dice, karts, ballast: ballast.to_vec() })
+    }
+
+    fn describe(&self, race: &Race, fields: &mut skidline_sync::Fields) {
+        fields.add("frame", &race.frame);
+        fields.add("karts", &race.karts);
+        fields.add("dice", &race.dice);
+        fields.add("ballast", &race.ballast);
     }
 
     fn ranking(&self, race: &Race) -> Option<Vec<Seat>> {

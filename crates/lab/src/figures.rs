@@ -291,7 +291,7 @@ fn measure(life: &Life, display: Display) -> Vec<(Figure, f64)> {
         (Figure::SkipPercent, 100.0 * skipped.sum::<f64>() / frames),
         (Figure::WorkMs, work_us.max().unwrap_or(0) as f64 / 1e3),
     ];
-    let lags = sorted_lags(life, |_| true);
+    let lags = life.sorted_lags(|_| true);
     for (figure, share) in [(Figure::LagMedianFrames, 0.5), (Figure::LagP99Frames, 0.99)] {
         figures.extend(lags.get(rank(lags.len(), share)).map(|&lag| (figure, lag as f64 / T)));
     }
@@ -309,18 +309,6 @@ fn measure(life: &Life, display: Display) -> Vec<(Figure, f64)> {
 /// Where a percentile is among `count` sorted values: the first with that `share` at or below it.
 pub(crate) fn rank(count: usize, share: f64) -> usize {
     ((count as f64 * share).ceil() as usize).saturating_sub(1)
-}
-
-/// In microseconds, for each input of the `wanted` frames, from the first `show` on, that was ever shown.
-fn sorted_lags(life: &Life, wanted: impl Fn(Frame) -> bool) -> Vec<u64> {
-    let shows: Vec<_> = life.shows().collect();
-    let lag = |(t, frame, _): (u64, Frame, bool)| {
-        let (shown_t, _) = shows.get(shows.partition_point(|&(_, shown)| shown < frame))?;
-        (t >= shows[0].0 && wanted(frame)).then(|| shown_t.saturating_sub(t))
-    };
-    let mut lags: Vec<_> = life.inputs().filter_map(lag).collect();
-    lags.sort_unstable();
-    lags
 }
 
 fn dropped_percent(race: &Evidence) -> f64 {

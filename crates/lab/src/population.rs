@@ -47,6 +47,8 @@ pub struct Population {
     seconds: f64,
     /// Multiplies the chance of every quit, crash, outage and so on.
     mishaps: f64,
+    /// Whether each race has the input delay that a party or a league would choose, and not the default.
+    pub chooses_delay: bool,
     /// The uplinks and downlinks that its cellular players have.
     pub mobile_links: Vec<[Recording; 2]>,
 }
@@ -63,7 +65,7 @@ pub struct Drawn {
 impl Population {
     pub fn new(seed: Seed, seconds: f64, mishaps: f64) -> Population {
         let mobile_links = (0..6).map(|index| lines::mobile_link(seed, index)).collect();
-        Population { seed, seconds, mishaps, mobile_links }
+        Population { seed, seconds, mishaps, chooses_delay: false, mobile_links }
     }
 
     /// Its race of this number.
@@ -110,6 +112,12 @@ impl Population {
             seats,
             ..Scenario::default()
         };
+        if self.chooses_delay {
+            let way = |from, to| scenario.network.delay(from, to);
+            let row = |a| everyone.iter().map(|b| way(a, b) + way(b, a)).collect();
+            let round_trips = Vec::from_iter(everyone.iter().map(row));
+            scenario.config.input_delay = scenario.config.to_config().input_delay_for(&round_trips);
+        }
         let leavers = mishaps::add(&mut scenario, &lines, household, self.mishaps, dice);
         Drawn { plan: Plan::new(scenario, seed), lines, leavers }
     }

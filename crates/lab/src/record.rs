@@ -1,5 +1,7 @@
 //! All that one race leaves behind: in memory, and as the files of `DIR/race-0000/`.
 
+mod players;
+
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
@@ -145,26 +147,41 @@ impl Record {
         }
     }
 
-    /// Reads one race's folder. Only the roster must be there.
+    /// Reads one race's folder, where only the roster must be, or else its players' data folders.
     pub fn read(folder: &Path) -> Result<Record, BadFile> {
         let roster_path = folder.join(ROSTER_FILE);
+        if !roster_path.exists()
+            && let Some(record) = players::read(&players::data_folders(folder))?
+        {
+            return Ok(record);
+        }
         let roster = read_text(&roster_path, |text| serde_json::from_str::<Roster>(&text))?
             .ok_or_else(|| BadFile::new(&roster_path, "no such file"))?;
         let scenario = read_text(&folder.join(SCENARIO_FILE), Ok::<_, Infallible>)?;
         let mut record = Record::new(roster, scenario);
+<<<<<<< HEAD
         record.played = read_file(&folder.join(PLAYED_FILE), Ok::<_, Infallible>)?.is_some();
         record.faults = read_file(&folder.join(FAULTS_FILE), parse_lines)?.unwrap_or_default();
         record.outages = read_file(&folder.join(OUTAGES_FILE), parse_lines)?.unwrap_or_default();
         let unread_result = |text: &str| RaceResult::from_json(text).err()?.unreadable();
         let unread_record = |text: &str| Abandonment::from_json(text).err()?.unreadable();
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        record.played = folder.join(PLAYED_FILE).exists();
+        record.faults = read_file(&folder.join(FAULTS_FILE), parse_lines)?.unwrap_or_default();
+        record.outages = read_file(&folder.join(OUTAGES_FILE), parse_lines)?.unwrap_or_default();
+        let unread_result = |text: &str| RaceResult::from_json(text).err()?.unreadable();
+        let unread_record = |text: &str| Abandonment::from_json(text).err()?.unreadable();
+=======
+        record.played = folder.join(PLAYED_FILE).exists();
+        record.faults = read_text(&folder.join(FAULTS_FILE), parse_lines)?.unwrap_or_default();
+        record.outages = read_text(&folder.join(OUTAGES_FILE), parse_lines)?.unwrap_or_default();
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         let (mut abandonments, mut replays) = (PerSeat::default(), PerSeat::default());
         for seat in record.roster.seats() {
-            abandonments[seat] =
-                read_text(&folder.join(abandonment_file(seat)), |it| readable(it, unread_record))?;
+            abandonments[seat] = read_abandonment(&folder.join(abandonment_file(seat)))?;
             let trace = read_file(&folder.join(trace_file(seat)), |bytes| trace::parse(&bytes))?;
             record.traces[seat] = trace.unwrap_or_default();
-            record.results[seat] =
-                read_text(&folder.join(result_file(seat)), |it| readable(it, unread_result))?;
+            record.results[seat] = read_result(&folder.join(result_file(seat)))?;
             record.proofs[seat] = read_text(&folder.join(proof_file(seat)), Ok::<_, Infallible>)?;
             let replay = read_file(&folder.join(replay_file(seat)), Ok::<_, Infallible>)?;
             replays[seat] = replay.unwrap_or_default();
@@ -222,8 +239,14 @@ pub fn race_folders(folder: &Path) -> Result<Vec<PathBuf>, BadFile> {
             races.push((index, path));
         }
     }
+    if races.is_empty() && !players::data_folders(folder).is_empty() {
+        return Ok(vec![folder.to_owned()]);
+    }
     if races.is_empty() {
-        return Err(BadFile::new(folder, "holds neither race-0000/ nor roster.json"));
+        return Err(BadFile::new(
+            folder,
+            "holds neither race-0000/ nor roster.json, nor a player's race.json",
+        ));
     }
     races.sort();
     Ok(races.into_iter().map(|(_, path)| path).collect())
@@ -241,8 +264,8 @@ fn remove_diverged_states(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn parse_lines<T: DeserializeOwned>(bytes: Vec<u8>) -> Result<Vec<T>, serde_json::Error> {
-    serde_json::Deserializer::from_slice(&bytes).into_iter().collect()
+fn parse_lines<T: DeserializeOwned>(text: String) -> Result<Vec<T>, serde_json::Error> {
+    serde_json::Deserializer::from_str(&text).into_iter().collect()
 }
 
 fn json_line(value: &impl Serialize) -> String {
@@ -265,6 +288,14 @@ fn read_text<T, E: Display>(
 ) -> Result<Option<T>, BadFile> {
     let text = read_file(path, |bytes| skidline_net::decode_text(&bytes).map(String::from))?;
     text.map(parse).transpose().map_err(|error| BadFile::new(path, error))
+}
+
+fn read_result(path: &Path) -> Result<Option<String>, BadFile> {
+    read_text(path, |it| readable(it, |text| RaceResult::from_json(text).err()?.unreadable()))
+}
+
+fn read_abandonment(path: &Path) -> Result<Option<String>, BadFile> {
+    read_text(path, |it| readable(it, |text| Abandonment::from_json(text).err()?.unreadable()))
 }
 
 /// A file of a version that can't be read is a bad file, and no broken promise.

@@ -3,12 +3,13 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use skidline_kart::{Rules, Skidline};
+use serde::{Deserialize, Deserializer, Serialize};
+use skidline_kart::{BOT_NAMES, Rules, Skidline, seal_of};
+use skidline_party::{Call, Entry, Pledge, Start};
 use skidline_sync::{
-    Hash, Life, PROTOCOL_VERSION, PerSeat, PublicKey, Roster, RosterError, Seat, Seats,
+    Bytes, Config, Hash, Life, PROTOCOL_VERSION, PerSeat, PublicKey, Roster, RosterError, Seat,
+    Seats,
 };
-use skidline_window::{BOT_NAMES, seal_of};
 use unicode_normalization::char::is_combining_mark;
 
 const LONGEST_NAME: usize = 10;
@@ -17,8 +18,8 @@ const SECONDS: RangeInclusive<u32> = 1..=3600;
 const LAST_UNNAMED_PROTOCOL: u32 = 3;
 /// It follows the address of one who hides. Decoding that ignores it, so the card's format is as it was.
 const HIDDEN: &[u8] = b"\0hidden";
-/// Longer than usual, because connections are still being made.
-pub const LOBBY_WAIT: Duration = Duration::from_secs(8);
+/// Longer than usual, because connections may still have to be made.
+const LOBBY_WAIT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Player {
@@ -27,7 +28,7 @@ pub struct Player {
     pub key: PublicKey,
     /// Its address on iroh, encoded. One that came by a link has none, and is reached by WebRTC.
     pub address: Option<Vec<u8>>,
-    /// Of the process that was in the lobby, which alone can start the race in this seat.
+    /// On a card: that of the [`Lot`](crate::Lot) that vouched for it, which alone can start the race in this seat.
     pub life: Life,
 }
 
@@ -43,6 +44,7 @@ impl Player {
         hides(self) && other.address.is_none() || hides(other) && self.address.is_none()
     }
 
+<<<<<<< HEAD
     /// The name, made safe for a terminal and short enough for the standings.
     pub fn label(&self) -> String {
         Player::label_of(&self.name)
@@ -58,12 +60,45 @@ impl Player {
         };
         let name: String = name.trim().chars().filter(fit).take(LONGEST_NAME).collect();
         if name.trim().is_empty() { "Player".into() } else { name.trim().into() }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    /// The name, made safe for a terminal and short enough for the standings.
+    pub fn label(&self) -> String {
+        // A mark that follows no letter would be invisible, as what is left of an emoji is.
+        let mut follows_a_letter = false;
+        let fit = |&it: &char| {
+            follows_a_letter = it.is_alphanumeric() || follows_a_letter && is_combining_mark(it);
+            follows_a_letter || " -_.'’".contains(it)
+        };
+        let name: String = self.name.trim().chars().filter(fit).take(LONGEST_NAME).collect();
+        if name.trim().is_empty() { "Player".into() } else { name.trim().into() }
+=======
+    /// Its seat in a call. What it chooses is how it is reached, and whether it is a bot.
+    pub(crate) fn entry(&self, seat: usize, pledge: Pledge) -> Entry {
+        let choice = digest(&(self.bot, &self.address));
+        Entry { key: self.key, place: seat as u8, name: self.label(), choice, pledge }
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
+
+    pub fn label(&self) -> String {
+        label(&self.name)
+    }
+}
+
+/// The name, made safe for a terminal and short enough for the standings.
+pub fn label(name: &str) -> String {
+    // A mark that follows no letter would be invisible, as what is left of an emoji is.
+    let mut follows_a_letter = false;
+    let fit = |&it: &char| {
+        follows_a_letter = it.is_alphanumeric() || follows_a_letter && is_combining_mark(it);
+        follows_a_letter || " -_.'’".contains(it)
+    };
+    let name: String = name.trim().chars().filter(fit).take(LONGEST_NAME).collect();
+    if name.trim().is_empty() { "Player".into() } else { name.trim().into() }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Card {
-    /// `ROOM-HEAT.PROTOCOL.SEAL`. Racers sign it, so a result vouches for the names that the seal is made from.
+    /// `ROOM-HEAT.SEED.PROTOCOL.SEAL`. Racers sign it, so a result vouches for the names that the seal is made from.
     pub race: String,
     /// Which race of the ticket it is, from 1.
     pub heat: u32,
@@ -73,10 +108,59 @@ pub struct Card {
     pub introducer: Option<String>,
     /// In seat order.
     pub players: Vec<Player>,
+    /// What shows that every seat has vouched for all of this. A league's card has none, nor has one of an earlier version.
+    #[serde(default, deserialize_with = "if_any")]
+    pub start: Option<Box<Start>>,
+}
+
+fn if_any<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Box<Start>>, D::Error> {
+    Ok(Deserialize::deserialize(rest).unwrap_or_default())
+}
+
+fn digest(value: &impl Serialize) -> Vec<u8> {
+    Hash::of(&postcard::to_stdvec(value).expect("plain values, written to memory")).0.into()
 }
 
 impl Card {
-    /// Names the race after its room, its heat and its players.
+    /// Of a race that a league has made, with the players' `names` in seat order. Race with that roster, which says more than the card's.
+    pub fn of_roster(roster: &Roster, seconds: u32, names: impl Iterator<Item = String>) -> Card {
+        let player = |(seat, name)| {
+            let (key, life) = (roster.key(seat)?, roster.first_life(seat).unwrap_or_default());
+            Some(Player { name, bot: false, key, address: None, life })
+        };
+        let names = names.chain(std::iter::repeat(String::new()));
+        let players = roster.seats().iter().zip(names).filter_map(player).collect();
+        let (race, build) = (roster.race().into(), roster.build().unwrap_or_default().into());
+        Card { race, heat: 1, seconds, build, introducer: None, players, start: None }
+    }
+
+    /// What its players, whose `pledges` these are, are asked to vouch for.
+    pub(crate) fn call(
+        &self,
+        room: &str,
+        pledges: impl IntoIterator<Item = Pledge>,
+        input_delay: u8,
+    ) -> Call {
+        let seats = self.players.iter().zip(pledges).enumerate();
+        let seats = seats.map(|(seat, (player, pledge))| player.entry(seat, pledge)).collect();
+        let mut call =
+            Call::new(room.into(), self.heat, seats, &Config { input_delay, ..Config::default() });
+        (call.build, call.settings) =
+            (self.build.clone(), digest(&(self.seconds, &self.introducer)));
+        call
+    }
+
+    /// With the lives and the seed of its call's start.
+    pub(crate) fn dealt(mut self, start: Start) -> Card {
+        self.players
+            .iter_mut()
+            .zip(&start.call().seats)
+            .for_each(|(it, seat)| it.life = seat.pledge.life);
+        let room = start.call().party.clone();
+        Card { start: Some(Box::new(start)), ..self }.sealed(&room)
+    }
+
+    /// Names the race after its room, its heat, its seed and its players.
     pub fn sealed(self, room: &str) -> Card {
         Card { race: self.name_in(room), ..self }
     }
@@ -84,8 +168,14 @@ impl Card {
     /// Whether `me` may race on a card that a host has sent. Guests who were shown other names are then in another race.
     pub fn is_true_to(&self, me: &Player) -> bool {
         let is_me = |it: &Player| it.key == me.key && it.bot == me.bot && it.label() == me.label();
+        let is_vouched_for = |start: &Start| {
+            let pledges = start.call().seats.iter().map(|it| it.pledge);
+            pledges.len() == self.players.len()
+                && self.call(self.room(), pledges, self.config().input_delay) == *start.call()
+                && self.clone().dealt(start.clone()) == *self
+        };
         self.roster().is_ok()
-            && self.race == self.name_in(self.room())
+            && self.start.as_deref().is_some_and(is_vouched_for)
             && self.players.iter().any(is_me)
             && SECONDS.contains(&self.seconds)
     }
@@ -98,13 +188,19 @@ impl Card {
 
     fn name_in(&self, room: &str) -> String {
         let seal = seal_of(self.players.iter().map(|it| it.key), &self.names());
-        format!("{room}-{}.{PROTOCOL_VERSION}.{seal}", self.heat)
+        let seed = Bytes::<16>::of(&self.start.as_ref().map(|it| it.seed()).unwrap_or_default());
+        format!("{room}-{}.{seed}.{PROTOCOL_VERSION}.{seal}", self.heat)
     }
 
     pub fn roster(&self) -> Result<Roster, RosterError> {
         let keys = self.players.iter().map(|player| player.key);
         let lives: Vec<_> = self.players.iter().map(|player| player.life).collect();
         Ok(Roster::new(&self.race, &keys.collect::<Vec<_>>(), &lives)?.with_build(&self.build))
+    }
+
+    pub fn config(&self) -> Config {
+        let usual = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
+        self.start.iter().fold(usual, |usual, start| start.config(usual))
     }
 
     /// The seats that `seat` reaches by WebRTC, because it or they came by a link.

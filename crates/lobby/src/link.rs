@@ -3,14 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use data_encoding::BASE32_DNSSEC;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use skidline_party::{Contact, Invitation, from_code, to_code};
 use skidline_sync::{Hash, PublicKey};
 use skidline_webrtc::{Meeting, random};
-
-/// Bytes of a hash at the end, to tell a code that was damaged in a chat from a host that is gone.
-const CHECK: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Secret([u8; 16]);
@@ -23,6 +19,10 @@ impl Secret {
     /// How the names of the ticket's races begin. It is public, and gives the secret away to nobody.
     pub fn name(&self) -> String {
         format!("race-{}", &Hash::of(&self.0).to_string()[..24])
+    }
+
+    pub(crate) fn invitation(&self, host: Contact) -> Invitation {
+        Invitation::open(self.0, host)
     }
 
     /// What shows that `key` knows the secret. The introducer sees it, and can get no other key in with it.
@@ -46,6 +46,10 @@ pub struct Link {
 pub struct BadLink;
 
 impl Link {
+    pub fn contact(&self) -> Contact {
+        Contact { key: self.host, address: Vec::new() }
+    }
+
     pub fn meeting(&self) -> Meeting {
         Meeting::new(&self.introducer, self.secret.name())
     }
@@ -74,17 +78,4 @@ impl FromStr for Link {
             host,
         })
     }
-}
-
-/// Letters and digits, which survive any chat.
-pub fn to_code(value: &impl Serialize) -> String {
-    let mut bytes = postcard::to_stdvec(value).expect("plain values, written to memory");
-    bytes.extend_from_slice(&Hash::of(&bytes).0[..CHECK]);
-    BASE32_DNSSEC.encode(&bytes)
-}
-
-pub fn from_code<T: DeserializeOwned>(code: &str) -> Option<T> {
-    let bytes = BASE32_DNSSEC.decode(code.as_bytes()).ok()?;
-    let (body, check) = bytes.split_last_chunk::<CHECK>()?;
-    postcard::from_bytes(body).ok().filter(|_| Hash::of(body).0.starts_with(check))
 }

@@ -38,10 +38,16 @@ impl Lookout {
 
     /// `race` is how the rejoined race stands, and `notice` the host's newest answer.
     pub fn advise(&mut self, now: Time, race: Status, notice: Option<&Notice>) -> Advice {
-        use Notice::{Filling, Gathering, Refused, Start};
+        use Notice::{Calling, Filling, Gathering, Refused, Start};
         let is_newer = matches!(
             notice,
-            Some(Gathering(_) | Filling(_) | Start(_) | Refused(Refusal::Started | Refusal::Full))
+            Some(
+                Gathering(_)
+                    | Filling(_)
+                    | Calling(_)
+                    | Start(_)
+                    | Refused(Refusal::Started | Refusal::Full)
+            )
         );
         self.told = is_newer.then(|| self.told.unwrap_or(now));
         // For so long its race may still keep its seat.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use skidline_sync::{PublicKey, Time};
 use skidline_webrtc::{Endpoint, Mail, now};
 
-use crate::{Hello, Link, Notice, Player};
+use crate::{Applicant, Link, Notice};
 
 /// Letters can be lost, and a host in a browser can be reloaded, so a guest keeps saying hello.
 const REPEAT: Duration = Duration::from_secs(1);
@@ -15,7 +15,7 @@ const PATIENCE: u32 = 15;
 pub struct Visit {
     endpoint: Endpoint,
     host: PublicKey,
-    hello: Hello,
+    me: Applicant,
     said: Option<Time>,
     unanswered: u32,
     newest: Option<Notice>,
@@ -30,28 +30,29 @@ pub enum HostGone {
 }
 
 impl Visit {
-    /// `after` is the last heat that this player was in, or 0.
-    pub fn new(endpoint: &Endpoint, link: &Link, me: Player, after: u32) -> Visit {
-        let (endpoint, hello) = (endpoint.clone(), Hello::new(&link.secret, me, after));
-        Visit { endpoint, host: link.host, hello, said: None, unanswered: 0, newest: None }
+    pub fn new(endpoint: &Endpoint, link: &Link, me: Applicant) -> Visit {
+        let endpoint = endpoint.clone();
+        Visit { endpoint, host: link.host, me, said: None, unanswered: 0, newest: None }
     }
 
     /// How things stand, if that is known yet.
     pub fn poll(&mut self) -> Result<Option<Notice>, HostGone> {
+        let hello = self.me.hello();
         while let Some(mail) = self.endpoint.mail() {
             if let Mail::Letter(from, bytes) = mail
                 && from == self.host
                 && let Ok(notice) = postcard::from_bytes(&bytes)
                 // The introducer may repeat an old card, and no race is run twice.
-                && !matches!(&notice, Notice::Start(card) if card.heat <= self.hello.after)
+                && !matches!(&notice, Notice::Start(card) if card.heat <= self.me.after)
             {
-                (self.newest, self.unanswered) = (Some(self.hello.vet(notice)), 0);
+                (self.newest, self.unanswered) = (Some(self.me.hear(notice)), 0);
             }
         }
         let is_introduced = self.endpoint.is_introduced();
         let repeat = if self.newest.is_none() && self.unanswered < 5 { REPEAT / 5 } else { REPEAT };
-        if self.said.is_none_or(|said| now() - said >= repeat) {
-            self.endpoint.post(self.host, postcard::to_stdvec(&self.hello).unwrap_or_default());
+        if self.said.is_none_or(|said| now() - said >= repeat) || hello != self.me.hello() {
+            self.endpoint
+                .post(self.host, postcard::to_stdvec(&self.me.hello()).unwrap_or_default());
             (self.said, self.unanswered) = (Some(now()), self.unanswered + 1);
         }
         if self.unanswered > PATIENCE {

@@ -1,8 +1,13 @@
 //! The small cases of releasing frames, and of drops. `long.rs` has the larger ones.
 
-use skidline_model::check::Drops::*;
 use skidline_model::check::Sight::*;
+<<<<<<< HEAD
 use skidline_model::check::{Claim, Design, plots, release, silence};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use skidline_model::check::{Claim, Design, release, silence};
+=======
+use skidline_model::check::{Claim, Design, late_holder, release, silence};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use skidline_sync::MAX_SEATS;
 use skidline_sync::wire::{minority, quorum};
 
@@ -27,10 +32,15 @@ fn so_do_holders() {
 
 #[test]
 fn whoever_may_be_outvoted() {
-    for drops in [AllButOne, Quorum] {
-        let design = Design::on_holders(8).drops(drops);
-        release(design.liars(1), 0..300).assert_sound(&[OnHolders, Kept, Outvoted]);
-        release(design.liars(minority(8)), 0..300).assert_sound(&[OnHolders, Kept]);
+    let design = Design::on_holders(8);
+    release(design.liars(1), 0..300).assert_sound(&[OnHolders, Kept, Outvoted]);
+    release(design.liars(minority(8)), 0..300).assert_sound(&[OnHolders, Kept]);
+}
+
+#[test]
+fn no_strike_waits_for_a_cell_that_is_dropped() {
+    for seats in 4..=MAX_SEATS {
+        late_holder(Design::on_holders(seats)).assert_sound(&[Strike]);
     }
 }
 
@@ -51,12 +61,11 @@ fn both_can_among_five() {
 /// The table of `journal/drops.md`.
 #[test]
 fn silent_seats_need_a_strike_just_if_their_own_verdicts_would_tip_the_jury() {
-    for (seats, drops) in itertools::iproduct!(4..=MAX_SEATS, [EveryJuror, AllButOne, Quorum]) {
-        let beyond = (seats - 1).saturating_sub(quorum(seats));
-        let outvoted = beyond.min([0, 1, seats][drops as usize]);
+    for seats in 4..=MAX_SEATS {
+        let outvoted = usize::from(seats - 1 > quorum(seats));
         for silent in 1..=seats - quorum(seats) {
             for had in 0..=seats - silent {
-                let found = silence(Design::on_holders(seats).drops(drops), silent, had);
+                let found = silence(Design::on_holders(seats), silent, had);
                 let is_tipped = had <= outvoted && had + silent - 1 > outvoted;
                 match silent - 1 > outvoted || is_tipped {
                     true => found.assert_breaks(Claim::NoStrikeIsNeeded),

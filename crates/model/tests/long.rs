@@ -2,8 +2,8 @@
 
 use skidline_model::check::Sight::*;
 use skidline_model::check::{
-    Case, Claim, Design, Drops, Field, Sight, Vote, agree, decide, declare, impose, race, release,
-    search, walk,
+    Case, Claim, Design, Field, Sight, Vote, agree, decide, declare, impose, race, release, search,
+    walk,
 };
 use skidline_sync::MAX_SEATS;
 use skidline_sync::wire::minority;
@@ -153,8 +153,6 @@ fn fork(seats: usize, design: Design) -> Option<Design> {
 }
 
 const ALL: [Sight; 6] = [Drop, OnHolders, Kept, Readmission, Resumption, Removal];
-const BUT_ONE: Drops = Drops::AllButOne;
-const QUORUM: Drops = Drops::Quorum;
 
 designs! {
     on_words: 2, |it| Some(words(it)), 30_000 => [Readmission, Resumption, Removal];
@@ -167,14 +165,7 @@ designs! {
     on_holders_with_a_fork: 4, |it| fork(it, holders(it)), 50_000 => [OnHolders, Kept];
     on_holders_at_full_scale: 2, |it| Some(holders(it).at_full_scale()), 3_000 => [OnHolders, Kept];
 
-    with_drops_by_all_but_one: 6, |it| Some(holders(it).drops(BUT_ONE)), 75_000 => [Outvoted, Kept];
-    and_no_liar: 6, |it| Some(holders(it).drops(BUT_ONE).liars(0)), 30_000 => [Outvoted, Kept];
-    and_the_most_liars: 6, |it| Some(holders(it).drops(BUT_ONE).liars(minority(it))), 30_000 => [Outvoted];
-    and_a_fork: 6, |it| fork(it, holders(it).drops(BUT_ONE)), 75_000 => [Outvoted, OnHolders];
-    and_at_full_scale: 6, |it| Some(holders(it).drops(BUT_ONE).at_full_scale()), 3_000 => [Outvoted];
-
-    // Among fewer than eight that is the same rule.
-    with_drops_by_a_quorum: 8, |it| Some(holders(it).drops(QUORUM)), 75_000 => [Outvoted, Kept];
-    or_the_most_liars: 8, |it| Some(holders(it).drops(QUORUM).liars(minority(it))), 30_000 => [Outvoted];
-    or_a_fork: 8, |it| fork(it, holders(it).drops(QUORUM)), 75_000 => [Outvoted, OnHolders];
+    // From six seats up a juror can be outvoted.
+    with_a_juror_to_spare: 6, |it| Some(holders(it)), 75_000 => [Outvoted, Kept];
+    and_a_fork: 6, |it| fork(it, holders(it)), 75_000 => [Outvoted, OnHolders];
 }

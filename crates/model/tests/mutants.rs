@@ -15,7 +15,8 @@ use model::check;
 #[allow(unused, clippy::all)]
 mod code {
     include!(concat!(env!("OUT_DIR"), "/code.rs"));
-    pub use self::roll::{Roll, Rules, SeatState, history::History, verdict::*};
+    pub use self::holdings::holdings;
+    pub use self::roll::{Roll, Rules, SeatState, history::History, prospect::*, verdict::*};
     pub use self::{accord::Accord, agreement::*, checkpoints::*, halts::*, line::*, witness::*};
     pub use self::{forks::Holdings, loose::Loose};
 
@@ -25,8 +26,16 @@ mod code {
 }
 
 use check::{
+<<<<<<< HEAD
     Case, Claim, Design, Drops, Field, Findings, Vote, agree, back_to_leave, decide, declare,
     impose, out_at_the_finish, plots, race, release, search, silence, turn, walk,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    Case, Claim, Design, Drops, Field, Findings, Vote, agree, decide, declare, impose, race,
+    release, search, silence, turn, walk,
+=======
+    Case, Claim, Design, Field, Findings, Vote, agree, decide, declare, duel, fairness, impose,
+    late_holder, out_at_the_finish, race, release, search, silence, turn, walk, wavering,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -113,10 +122,6 @@ fn holders(seats: usize, liars: usize) -> impl Fn(Claim) -> Findings {
     runs_of(Design::on_holders(seats).liars(liars))
 }
 
-fn all_but_one(seats: usize) -> Design {
-    Design::on_holders(seats).drops(Drops::AllButOne)
-}
-
 mutants! {
     stranger_counts_itself breaks SettledIsFinal in words(4, 1);
     removals_ignored breaks SettledIsFinal in |_| plots::a_removal_is_recorded_unheard();
@@ -137,26 +142,47 @@ mutants! {
     drops_on_holders breaks SettledIsFinal in holders(4, 1);
     nothing_need_be_firm breaks SettledIsFinal in runs_of(Design::on_holders(4).forking());
     halt_names_no_life breaks NoDeadlock in holders(5, 0);
- halt_holds_too_little breaks SettledIsFinal in holders(4, 1);
+    halt_holds_too_little breaks SettledIsFinal in holders(4, 1);
     nothing_kept breaks NoDeadlock in holders(4, 1);
     kept_by_verdicts breaks NoDeadlock in holders(4, 1);
     acks_ignored breaks SettledIsFinal in holders(4, 1);
     others_acks_ignored breaks SettledIsFinal in holders(8, 3);
-    kept_before_halts breaks SettledIsFinal in holders(4, 1);
+    kept_before_halts breaks SettledIsFinal in holders(8, 3);
     vote_without_cells breaks NoDeadlock in holders(4, 1);
     no_complaint_of_acks breaks NoDeadlock in holders(5, 1);
+<<<<<<< HEAD
     keeps_past_drops breaks NoDeadlock in |_| plots::a_strike_beside_drops();
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    #[ignore] keeps_past_drops breaks NoDeadlock in holders(4, 1);
+=======
+    keeps_past_drops breaks NoDeadlock in |_| late_holder(Design::on_holders(4));
+    drops_are_kept breaks DropsStand in holders(4, 1);
+    no_complaint_of_wavering breaks NamingEnds in |_| wavering();
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     deciding_is_enough breaks SettledIsFinal in holders(6, 1);
     heir_skips_streams breaks NoDeadlock in |_| plots::two_restart_in_a_halt();
     any_presence_will_do breaks SettledIsFinal in |_| plots::an_heir_hears_an_old_presence();
 
-
     jury_under_a_quorum breaks ADropTakesAQuorum in holders(8, 1);
+<<<<<<< HEAD
     judges_off_the_jury breaks SettledIsFinal in |_| plots::poor_lines_lack_an_input();
     own_verdict_decides breaks NoDeadlock in runs_of(all_but_one(6).liars(1));
     one_of_any_jury_is_outvoted breaks ADropTakesAQuorum in runs_of(all_but_one(6));
     firm_as_if_nobody_were_outvoted breaks SettledIsFinal in |_| plots::a_forked_verdict_tips_the_jury();
     nobody_is_outvoted breaks NoStrikeIsNeeded in |_| silence(all_but_one(8), 2, 0);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    #[ignore] judges_off_the_jury breaks SettledIsFinal in holders(8, 1);
+    own_verdict_decides breaks NoDeadlock in runs_of(all_but_one(6).liars(1));
+    one_of_any_jury_is_outvoted breaks ADropTakesAQuorum in runs_of(all_but_one(6));
+    #[ignore] firm_as_if_nobody_were_outvoted breaks SettledIsFinal in runs_of(all_but_one(6).forking());
+    nobody_is_outvoted breaks NoStrikeIsNeeded in |_| silence(all_but_one(8), 2, 0);
+=======
+    #[ignore] judges_off_the_jury breaks SettledIsFinal in holders(8, 1);
+    own_verdict_decides breaks NoDeadlock in runs_of(Design::on_holders(6).liars(1));
+    one_of_any_jury_is_outvoted breaks ADropTakesAQuorum in runs_of(Design::on_holders(6));
+    #[ignore] firm_as_if_nobody_were_outvoted breaks SettledIsFinal in runs_of(Design::on_holders(6).forking());
+    nobody_is_outvoted breaks NoStrikeIsNeeded in |_| silence(Design::on_holders(8), 2, 0);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
     one_lacked breaks HadCounts in struck_juror;
     own_word breaks OneRoll in struck_juror;
@@ -194,6 +220,9 @@ mutants! {
     early_lock breaks OneRuling in a_fork;
     fickle breaks OneRuling in a_fork;
     #[ignore] quick_to_change breaks OneRuling in a_fork;
+    lost_by_one_fewer breaks OneRuling in a_fork;
+    silence_is_against breaks OneRuling in a_fork;
+    lost_in_any_round breaks OneRuling in a_fork;
     late_rival_backs breaks OneRuling in a_fork;
     liars_vouch_for_a_rival breaks OneRuling in a_fork;
     polka_kept breaks OneRuling in a_fork;
@@ -237,6 +266,23 @@ mutants! {
     any_digest_will_do breaks SettledIsFinal in settling(4, 1);
     halted_peer_gives_its_word breaks SettledIsFinal in settling(4, 1);
 
+    any_certificate_is_fair breaks StandingsAreFair in |_| fairness(8, SEEDS);
+    not_unfair_is_fair breaks StandingsAreFair in |_| fairness(8, SEEDS);
+    a_void_takes_any_standings breaks StandingsAreFair in |_| fairness(8, SEEDS);
+    not_fair_is_unfair breaks LiarsEraseNoStandings in |_| fairness(8, SEEDS);
+    no_unfair_votes breaks NoDeadlock in |_| fairness(8, SEEDS);
+    a_duel_goes_by_any_certificate breaks StandingsAreFresh in |_| duel(SEEDS);
+    a_duel_goes_further breaks StandingsAreFresh in |_| duel(SEEDS);
+    a_duel_stops_sooner breaks NoDeadlock in |_| duel(SEEDS);
+    a_duel_begins_at_the_removal breaks NoDeadlock in |_| duel(SEEDS);
+    marks_from_before_the_finish breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..500);
+    the_window_runs_from_the_finish breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..500);
+    a_quitter_votes breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..500);
+    a_quorum_must_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(5, 0..500);
+    a_majority_must_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..500);
+    a_minority_may_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
+    leavers_outvote_the_rest breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(5, 0..5000);
+
     voter_need_not_halt breaks CertificatesStand in race_of(8, 3);
     halts_before_a_certificate breaks CertificatesStand in race_of(3, 1);
     believes_at_once breaks CertificatesStand in race_of(3, 1);
@@ -253,7 +299,11 @@ mutants! {
 fn the_copy_is_sound_without_them() {
     damaged("nothing", || search(Case::of(3).late(&[0]).suspects(&[2]))).assert_sound(&[]);
     damaged("nothing", turn).assert_sound(&[]);
-    damaged("nothing", || release(all_but_one(6).liars(1), 0..500)).assert_sound(&[]);
+    damaged("nothing", wavering).assert_sound(&[]);
+    damaged("nothing", || fairness(8, 0..500)).assert_sound(&[]);
+    damaged("nothing", || duel(0..500)).assert_sound(&[]);
+    damaged("nothing", || out_at_the_finish(8, 0..50)).assert_sound(&[]);
+    damaged("nothing", || release(Design::on_holders(6).liars(1), 0..500)).assert_sound(&[]);
     damaged("nothing", || agree(Field::of(8).liars(3), 0..500)).assert_sound(&[]);
     damaged("nothing", || decide(Field::of(8).liars(3), 0..500)).assert_sound(&[]);
     damaged("nothing", || race(Field::of(3).liars(1), 0..500)).assert_sound(&[]);

@@ -7,11 +7,14 @@ mod chore;
 mod clock;
 mod closing;
 mod data_folder;
+mod desync;
 mod durable;
 mod file_error;
+mod folder_lock;
 mod join;
 mod keeper;
 mod keys;
+mod leavers;
 mod line_record;
 mod lives;
 mod lookup;
@@ -35,10 +38,25 @@ pub use chore::unless_stuck;
 pub use clock::now;
 pub use closing::Closing;
 pub use data_folder::{DataFolder, Saved};
+<<<<<<< HEAD
 pub use durable::{keep_earlier, save_result, write_durably, write_output};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+pub use durable::{keep_earlier, save_result, write_durably};
+=======
+pub use desync::{Desync, DesyncError, Finding, find_desync, paths_in};
+pub use durable::{keep_earlier, save_result, write_durably};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 pub use file_error::FileError;
+pub use folder_lock::lock_folder;
 pub use join::JoinError;
+<<<<<<< HEAD
 pub use keys::{create_key, fresh_key, fresh_life, read_key, read_or_create_key};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+pub use keys::{create_key, fresh_key, fresh_life, read_key};
+=======
+pub use keys::{create_key, fresh_key, fresh_life, read_key};
+pub use leavers::Leavers;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 pub use lives::{draw_first_life, with_own_life};
 pub use lookup::{if_there, is_there, list_folder};
 pub use peer::{Endpoint, Peer};
@@ -48,7 +66,7 @@ pub use roster_file::RosterFile;
 pub use seat_lock::{SeatLock, SeatTaken};
 pub use seat_socket::bind_seat;
 pub use spool::Spool;
-pub use text::{decode_text, read_text};
+pub use text::{decode_text, parse_replay, read_text};
 pub use transport::{Arrival, FOR_THE_PLAYER, PATH_PATIENCE, Transport};
 pub use udp::{Route, Udp};
 pub use unsaved::{DataFile, Unsaved};

@@ -26,33 +26,61 @@ impl Saved {
         &self,
         game: G,
         setup: Setup,
-        mut transport: impl Transport,
+        transport: impl Transport,
         gives_up: impl Fn() -> bool,
-        mut observer: impl FnMut(&Node),
+        observer: impl FnMut(&Node),
     ) -> io::Result<()> {
         if !self.is_fresh(&setup.config) {
             return Ok(());
         }
+        offer(self.recalled(game, setup)?, transport, gives_up, observer)
+    }
+
+    /// As [`pass_on`](Saved::pass_on), on a thread that nobody waits for. The game is not called there.
+    pub fn pass_on_in_background<G: Game>(
+        &self,
+        game: G,
+        setup: Setup,
+        transport: impl Transport + Send + 'static,
+    ) -> io::Result<()> {
+        if !self.is_fresh(&setup.config) {
+            return Ok(());
+        }
+        let node = self.recalled(game, setup)?;
+        let thread = std::thread::Builder::new().name("skidline".into());
+        thread.spawn(|| offer(node, transport, || false, |_| {})).map(drop)
+    }
+
+    fn recalled<G: Game>(&self, game: G, setup: Setup) -> io::Result<Node> {
         let session = Session::new(game, Setup { life: fresh_life(), ..setup }, now());
         let (mut node, _) = session.map_err(io::Error::other)?.split(Schedule::TwoThreads);
         node.recall_result(self.result.clone()).map_err(io::Error::other)?;
-        while !gives_up() {
-            let mut homes = Vec::new();
-            transport.receive(|it| {
-                homes.extend(node.receive(now(), it.at, it.bytes).zip(Some(it.source)))
-            })?;
-            homes.into_iter().for_each(|(seat, source)| transport.follow(seat, source));
-            node.tick(now(), |to, bytes| transport.send(to, bytes));
-            transport.flush();
-            observer(&node);
-            let Some(wake) = node.wake() else { break };
-            transport.wait(wake)?;
-        }
-        Ok(())
+        Ok(node)
     }
 
     /// Whether a straggler may still come for it.
     pub fn is_fresh(&self, config: &Config) -> bool {
         self.age.is_some_and(|age| age <= config.rejoin_window)
     }
+}
+
+fn offer(
+    mut node: Node,
+    mut transport: impl Transport,
+    gives_up: impl Fn() -> bool,
+    mut observer: impl FnMut(&Node),
+) -> io::Result<()> {
+    while !gives_up() {
+        let mut homes = Vec::new();
+        transport.receive(|it| {
+            homes.extend(node.receive(now(), it.at, it.bytes).zip(Some(it.source)))
+        })?;
+        homes.into_iter().for_each(|(seat, source)| transport.follow(seat, source));
+        node.tick(now(), |to, bytes| transport.send(to, bytes));
+        transport.flush();
+        observer(&node);
+        let Some(wake) = node.wake() else { break };
+        transport.wait(wake)?;
+    }
+    Ok(())
 }

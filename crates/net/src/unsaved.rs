@@ -14,10 +14,16 @@ pub enum DataFile {
     Result,
     /// The states of the last [`Divergence`](skidline_sync::Divergence).
     Divergence,
+    /// The [`Footage`](skidline_sync::Footage) of the first.
+    Footage,
     /// The record of [abandonment](crate::Player::abandonment). The player has it all the same.
     Abandonment,
     /// The [proof](skidline_sync::LateProof) of cheating that came after the finish.
     Proof,
+    /// The [record](skidline_sync::Node::holdup_record) of a race that is held up.
+    Holdup,
+    /// The [trace](crate::DataFolder::with_trace).
+    Trace,
 }
 
 /// Something that the disk has not taken. Show it to the player. The race goes on regardless.
@@ -39,8 +45,11 @@ impl fmt::Display for DataFile {
             DataFile::Replay => "the replay",
             DataFile::Result => "the result",
             DataFile::Divergence => "the diverged state",
+            DataFile::Footage => "the footage of a divergence",
             DataFile::Abandonment => "the record of abandonment",
             DataFile::Proof => "the proof of cheating",
+            DataFile::Trace => "the trace",
+            DataFile::Holdup => "the record of the holdup",
         })
     }
 }

@@ -146,6 +146,19 @@ fn a_leaver_votes_a_crashed_seat_out_before_it_goes_and_its_game_hears_nothing_o
 }
 
 #[test]
+fn an_adopted_player_is_dropped_at_once_and_still_votes() {
+    for threads in [Threads::Two, Threads::One] {
+        let (folder, leavers) = (tempfile::tempdir().unwrap(), skidline_net::Leavers::default());
+        let [mut leaver, other] = players(&folder, threads);
+        leavers.adopt(&mut leaver);
+        // Its rival is on this thread, so a drop that waited for that would leave it no result.
+        drop(leaver);
+        assert!(!leavers.is_done());
+        assert_eq!(result(other).0, [1, 0]);
+    }
+}
+
+#[test]
 fn a_player_closes_in_the_background_even_in_the_lobby() {
     let folder = tempfile::tempdir().unwrap();
     let [leaver, other] = players(&folder, Threads::Two);
@@ -165,5 +178,25 @@ fn a_duellist_who_abandons_its_stay_gives_no_win() {
         let other = play(other, |it| it.obstacle().is_some() && it.view().frame > Frame(0));
         assert_eq!(other.ending(), None);
         other.abandon();
+    });
+}
+
+#[test]
+fn a_deserted_duellist_has_a_record_at_the_window_and_can_finish_unranked() {
+    let folder = tempfile::tempdir().unwrap();
+    let [quitter, other] = players(&folder, Threads::Two);
+    let files = |name: &str| {
+        let folders = std::fs::read_dir(folder.path()).unwrap();
+        folders.filter(|it| it.as_ref().unwrap().path().join(name).exists()).count()
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| play_to(quitter, 200).abandon());
+        let is_overdue = |it: &Player<Stroll>| it.holdup().is_some_and(|it| it.is_overdue());
+        let mut other = play(other, |it| is_overdue(it) && files("held-up.json") == 1);
+        assert_eq!(files("abandonment.json"), 0, "a league would be handed that");
+        other.finish_unranked().unwrap();
+        let other = play(other, Player::is_done);
+        assert_eq!((other.ending(), *other.view().state), (Some(&Ending::Left), 300));
+        assert_eq!((files("abandonment.json"), files("result.json")), (1, 0));
     });
 }

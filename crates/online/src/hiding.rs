@@ -1,4 +1,4 @@
-//! The note that this machine hides its address from the others who have a ticket.
+//! The note that this machine hides its address from the others who have a ticket or its link.
 //!
 //! A player who comes back after a crash gives only the ticket, and must not be given away for leaving out `--relay-only`.
 
@@ -133,17 +133,16 @@ fn untrusted(url: &RelayUrl, flags: &str) -> String {
     )
 }
 
-/// Leaves the note, unless the ticket's relay is one that is not `trusted` with the address.
+/// Leaves the note, unless `relay` is not `trusted` with the address. For a link that is its server, which names the relays.
 pub fn hide(
     data: &Path,
-    ticket: &Ticket,
+    (secret, relay): (&Secret, Relay),
     locker: &Locker,
     trusted: impl Fn(&RelayUrl) -> bool,
 ) -> Result<()> {
-    let relay = ticket.relay();
     let Relay::At { url, .. } = &relay else { return Ok(()) };
     ensure!(relay.is_public() || trusted(url), untrusted(url, "--trust-relay"));
-    let (folder, mark, url) = (data.join(ticket.secret.name()), mark_of(url), url.to_string());
+    let (folder, mark, url) = (data.join(secret.name()), mark_of(url), url.to_string());
     let own = locker.saved_in().map(Path::to_path_buf);
     let note = move |folder: PathBuf| {
         if std::fs::read_to_string(folder.join(NOTE)).is_ok_and(|noted| noted == url) {

@@ -1,15 +1,28 @@
 //! The race itself, in which the host is a peer like any other.
 
 use std::fs::File;
-use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use skidline_kart::Bot;
+<<<<<<< HEAD
 use skidline_lobby::{Card, LOBBY_WAIT};
 use skidline_net::{DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, now};
 use skidline_sync::{Config, Ending, Life, Obstacle, PROTOCOL_VERSION, Roster, SecretKey, Setup};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use skidline_lobby::{Card, LOBBY_WAIT};
+use skidline_net::{
+    DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, fresh_life, now,
+};
+use skidline_sync::{Config, Life, PROTOCOL_VERSION, Roster, SecretKey, Setup};
+=======
+use skidline_lobby::Card;
+use skidline_net::{
+    DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, fresh_life, now,
+};
+use skidline_sync::{Config, Life, PROTOCOL_VERSION, Roster, SecretKey, Setup};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use skidline_terminal::{Warnings, say, warn};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
@@ -28,12 +41,13 @@ pub struct Race<'a> {
     pub card: &'a Card,
     pub roster: Roster,
     pub folder: &'a std::path::Path,
-    pub lobby_wait: Duration,
+    pub config: Config,
     /// When to stop waiting for it to start.
     pub called_off_at: Option<Instant>,
     pub is_traced: bool,
 }
 
+<<<<<<< HEAD
 /// How a process has come out of a race.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Exit {
@@ -50,6 +64,18 @@ impl Exit {
     pub fn ends_the_race(self) -> bool {
         matches!(self, Exit::Ready | Exit::Quit)
     }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+/// Called once, as the race ends.
+pub type OnEnding = Option<Box<dyn FnOnce() + Send>>;
+
+/// What a ticket's race is run with, besides its card.
+pub struct Entrant {
+    /// This process's own.
+    pub life: Life,
+    pub is_traced: bool,
+    pub on_ending: OnEnding,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 /// For a race that is known to be on.
@@ -62,9 +88,8 @@ pub fn run_heat(
     ways: &mut Ways,
     locker: &mut Locker,
     heat: &Heat,
-    life: Life,
+    Entrant { life, is_traced, on_ending }: Entrant,
     screen: &mut Screen,
-    is_traced: bool,
     is_past: impl FnOnce(&Ways, &Locker, &mut Player<Watched>, &mut Screen) -> Result<bool>,
 ) -> Result<Exit> {
     let (Heat { card, folder, .. }, roster) = (heat, heat.card.roster()?);
@@ -74,12 +99,20 @@ pub fn run_heat(
         card.protocol(),
         folder.display()
     );
-    let race =
-        Race { card, roster, folder, lobby_wait: LOBBY_WAIT, called_off_at: None, is_traced };
+    let race = Race { card, roster, folder, config: card.config(), called_off_at: None, is_traced };
     let is_past = |ways: &_, player: &mut _, screen: &mut _| is_past(ways, locker, player, screen);
+<<<<<<< HEAD
     let key = (locker.key.clone(), locker.key_lock.clone());
     let exit = run_unless(ways, race, key, life, screen, is_past)?;
     if exit.ends_the_race() {
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    let is_still_there = run_unless(ways, race, locker.key.clone(), life, screen, is_past)?;
+    if is_still_there.is_some() {
+=======
+    let is_still_there =
+        run_unless(ways, race, locker.key.clone(), life, screen, on_ending, is_past)?;
+    if is_still_there.is_some() {
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         locker.close();
     }
     Ok(exit)
@@ -92,8 +125,16 @@ pub fn run(
     (key, lock): (SecretKey, SeatLock),
     life: Life,
     screen: &mut Screen,
+<<<<<<< HEAD
 ) -> Result<Exit> {
     run_unless(ways, race, (key, Some(lock)), life, screen, |_, _, _| Ok(false))
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+) -> Result<bool> {
+    Ok(run_unless(ways, race, key, life, screen, |_, _, _| Ok(false))? == Some(true))
+=======
+) -> Result<bool> {
+    Ok(run_unless(ways, race, key, life, screen, None, |_, _, _| Ok(false))? == Some(true))
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 /// As [`run`], but `is_past` has the player first. If it says so, the race is dropped as in a crash.
@@ -103,13 +144,21 @@ fn run_unless(
     (key, lock): (SecretKey, Option<SeatLock>),
     life: Life,
     screen: &mut Screen,
+    mut on_ending: OnEnding,
     is_past: impl FnOnce(&Ways, &mut Player<Watched>, &mut Screen) -> Result<bool>,
+<<<<<<< HEAD
 ) -> Result<Exit> {
     let Race { card, roster, folder, lobby_wait, called_off_at, is_traced } = race;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+) -> Result<Option<bool>> {
+    let Race { card, roster, folder, lobby_wait, called_off_at, is_traced } = race;
+=======
+) -> Result<Option<bool>> {
+    let Race { card, roster, folder, config, called_off_at, is_traced } = race;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let data = DataFolder::new(folder);
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), called_off_at, ..Scene::new(card.game(), seat) };
-    let config = Config { lobby_wait, ..Config::default() };
     let setup = Setup { config, ..Setup::new(roster.clone(), key.clone(), life) };
     let show = |saved: &Saved| {
         say!("{}", Verdict::of_result(&saved.result, &roster, &scene.names).to_text(&scene.names));
@@ -128,18 +177,15 @@ fn run_unless(
         }
         return Ok(Exit::Ready);
     }
+    say!("The input delay is {} frames.", setup.config.input_delay);
     say!("You have seat {seat}. The roster and the result go to {}", folder.display());
 
     ways.reel.take().into_iter().for_each(Reel::stop);
     let (mut meshes, links) = ways.mesh(card, &roster, &key, seat)?;
-    let (mut game, path) = (Watched::new(card.game()), folder.join(format!("seat-{seat}.jsonl")));
+    let (game, path) = (Watched::new(card.game()), folder.join(format!("seat-{seat}.jsonl")));
     let trace =
         is_traced.then(|| Spool::new(|| File::options().append(true).create(true).open(path)));
-    if let Some(trace) = trace.clone() {
-        game = game.traced(seat, move |lines, is_signed| match is_signed {
-            true => drop(trace.clone().write_all(lines.as_bytes())),
-            false => trace.push(lines.as_bytes()),
-        });
+    if is_traced {
         meshes.hold_until_idle();
     }
     let mut player = match Player::start(game, setup, meshes, data.clone(), Threads::Two) {
@@ -150,11 +196,24 @@ fn run_unless(
         }
         started => started?,
     };
+<<<<<<< HEAD
     ways.reel = links.has_webrtc().then(|| Reel::open(card.clone(), key.clone(), data.clone()));
     if let Some(feed) = &mut ways.feed {
         player.observe(feed.open(card, key, &roster));
     }
     lock.iter().for_each(|lock| player.hold(lock.clone()));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    if let Some(feed) = &mut ways.feed {
+        player.observe(feed.open(card, key, &roster));
+    }
+=======
+    trace.iter().for_each(|trace| player.trace_to(trace.clone()));
+    let mut feed = ways.feed.as_mut().map(|feed| feed.open(card, key, &roster));
+    player.observe(move |node| {
+        feed.iter_mut().for_each(|observer| observer(node));
+        on_ending.take_if(|_| node.ending().is_some()).into_iter().for_each(|tell| tell());
+    });
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     if is_past(ways, &mut player, screen)? {
         player.abandon();
         return Ok(Exit::MovedOn);
@@ -189,6 +248,7 @@ fn run_unless(
     } else if let (Some(window), None) = (&mut screen.window, pressed) {
         window.wait(&scene)?;
     }
+    screen.summary = Some(scene.summary);
     if let Some(readout) = scene.readout {
         say!("{} rollbacks, {:.2}% stalled", readout.rollbacks, readout.stall * 100.0);
     }
@@ -244,7 +304,7 @@ impl Driver for Headless<'_> {
         self.warnings.update(&scene.unsaved);
         self.news_told = scene.news.len();
         let status = match &scene.stage {
-            Stage::Waiting(reason) => reason.clone(),
+            Stage::Waiting(reason) | Stage::Overdue(reason) => reason.clone(),
             Stage::Racing => format!("Racing: {}", self.links.to_text()),
             // At once, since it may now stay for a straggler.
             Stage::Over(verdict) if verdict.verified => {

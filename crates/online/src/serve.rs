@@ -9,9 +9,15 @@ use std::sync::Weak;
 use std::thread;
 use std::time::Duration;
 
+<<<<<<< HEAD
 use anyhow::{Context, Result, bail};
 use skidline_net::fresh_key;
 use skidline_sync::Hash;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use anyhow::{Context, Result, bail};
+=======
+use anyhow::{Context, Result, bail, ensure};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use skidline_terminal::say;
 use skidline_webrtc::{Endpoint, IceServer, Introducer, Meeting};
 
@@ -36,12 +42,20 @@ pub struct ServerArgs {
     /// The folder with the built page [default: the one that `cargo page` makes]
     #[arg(long, value_name = "DIR")]
     page: Option<PathBuf>,
-    /// A server that helps WebRTC through routers: stun:HOST:PORT or turn:USER:PASSWORD@HOST:PORT. May be repeated.
+    /// A server that helps WebRTC through routers: stun:HOST:PORT or turn:USER:PASSWORD@HOST:PORT, and `turns:` for TLS. May be repeated.
     // They let WebRTC through home routers; how many more players that connects was not measured. There are none by
     // default, so that no third party is contacted unasked. Give some for races across the internet. See
     // `journal/webrtc.md`, and `docs/browser.md` for which.
     #[arg(long, value_name = "SERVER", value_parser = checked)]
     ice: Vec<String>,
+    /// A relay that shares the secret: turn:HOST:PORT, or turns:HOST:PORT for TLS. Each player gets a login that expires. May be repeated.
+    // It joins players whose routers allow no direct path. There is none by default, since someone must run it, and each
+    // relayed player takes 0.56 Mbit/s of it. Give two for races across the internet. See `journal/ice.md`.
+    #[arg(long, value_name = "SERVER", requires = "turn_secret", value_parser = without_login)]
+    turn: Vec<String>,
+    /// The file with those relays' secret, which is coturn's `static-auth-secret`.
+    #[arg(long, value_name = "FILE", requires = "turn")]
+    turn_secret: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -65,13 +79,13 @@ pub struct LinkArgs {
     // It lets browsers in from beyond the host's own network; that gain was not measured. It is off since someone has
     // to run that server, and is trusted for the page. Give it when friends can't reach this machine. See "The
     // introducer" in `journal/webrtc.md`.
-    #[arg(long, value_name = "URL", conflicts_with_all = ["listen", "page", "ice"], value_parser = http)]
+    #[arg(long, value_name = "URL", conflicts_with_all = ["listen", "page", "ice", "turn"], value_parser = http)]
     server: Option<String>,
     /// Give out no link, and let in only those with the ticket.
     // It starts no server, and keeps all seats on iroh, which at 85 to 105 ms stalled 0 to 0.09% where WebRTC stalled
     // 0.3 to 2.4%. It is off since browsers then can't join. Turn it on if all have the program, above all between
     // continents. See `journal/webrtc.md`.
-    #[arg(long, conflicts_with_all = ["server", "listen", "page", "ice"])]
+    #[arg(long, conflicts_with_all = ["server", "listen", "page", "ice", "turn"])]
     no_link: bool,
     #[command(flatten)]
     own: ServerArgs,
@@ -79,6 +93,11 @@ pub struct LinkArgs {
 
 fn checked(text: &str) -> Result<String> {
     Ok(text.parse::<IceServer>().map(|_| text.into())?)
+}
+
+fn without_login(text: &str) -> Result<String> {
+    ensure!(!text.contains('@'), "leave the login out: it is made from the secret");
+    Ok(IceServer::expiring(text, "", "", 0).check().map(|()| text.into())?)
 }
 
 pub fn http(text: &str) -> Result<String> {
@@ -105,6 +124,7 @@ impl ServerArgs {
             .context(NOT_BUILT)
     }
 
+<<<<<<< HEAD
     /// Each data folder and setting has its own, so that a server which is found there is one like this.
     fn usual_port(&self, data: &Path) -> u16 {
         let page = self.page.as_deref().unwrap_or(Path::new(""));
@@ -114,14 +134,30 @@ impl ServerArgs {
     }
 
     fn spawn(&self, usual_port: u16) -> Result<Child> {
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    fn spawn(&self) -> Result<Child> {
+=======
+    fn secret(&self) -> Result<Option<String>> {
+        let Some(file) = &self.turn_secret else { return Ok(None) };
+        let text = skidline_net::read_text(file);
+        let text = text.with_context(|| format!("can't read {}", file.display()))?;
+        ensure!(!text.trim().is_empty(), "{} has no secret in it", file.display());
+        Ok(Some(text.trim().into()))
+    }
+
+    fn spawn(&self) -> Result<Child> {
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         let mut command = detached()?;
         command.args(["serve", "--until-idle", &format!("--usual-port={usual_port}")]);
         command.args(self.listen.map(|it| format!("--listen={it}"))).arg("--page");
         command.arg(self.page()?).args(self.ice.iter().map(|server| format!("--ice={server}")));
+        command.args(self.turn.iter().map(|server| format!("--turn={server}")));
+        self.turn_secret.iter().for_each(|file| _ = command.arg("--turn-secret").arg(file));
         Ok(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?)
     }
 }
 
+<<<<<<< HEAD
 pub fn serve(ServeArgs { server, until_idle, usual_port }: ServeArgs) -> Result<()> {
     let page = Some(server.page()?);
     let ice_servers = server.ice.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
@@ -131,6 +167,39 @@ pub fn serve(ServeArgs { server, until_idle, usual_port }: ServeArgs) -> Result<
     let listener = listener.with_context(|| format!("can't listen on {}", places[0]))?;
     say!("{ANNOUNCEMENT}{}", url_of(listener.local_addr()?));
     Ok(Introducer { page, ice_servers, until_idle: until_idle.then_some(IDLE) }.serve(listener)?)
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+pub fn serve(ServeArgs { server, until_idle }: ServeArgs) -> Result<()> {
+    let page = Some(server.page()?);
+    let ice_servers = server.ice.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
+    let listener = TcpListener::bind(server.listen);
+    let listener = listener.with_context(|| format!("can't listen on {}", server.listen))?;
+    let mut address = listener.local_addr()?;
+    if address.ip().is_unspecified() {
+        address.set_ip(own_address());
+    }
+    say!("{ANNOUNCEMENT}http://{address}");
+    Ok(Introducer { page, ice_servers, until_idle: until_idle.then_some(IDLE) }.serve(listener)?)
+=======
+pub fn serve(ServeArgs { server, until_idle }: ServeArgs) -> Result<()> {
+    let page = if server.page.is_some() { Some(server.page()?) } else { server.page().ok() };
+    let relay_secret = server.secret()?;
+    let bare = |url: &String| IceServer { url: url.clone(), ..IceServer::default() };
+    let ice_servers = server.ice.iter().map(|it| it.parse());
+    let ice_servers = ice_servers.chain(server.turn.iter().map(bare).map(Ok));
+    let ice_servers = ice_servers.collect::<Result<_, _>>()?;
+    let listener = TcpListener::bind(server.listen);
+    let listener = listener.with_context(|| format!("can't listen on {}", server.listen))?;
+    let mut address = listener.local_addr()?;
+    if address.ip().is_unspecified() {
+        address.set_ip(own_address());
+    }
+    match page {
+        Some(_) => say!("{ANNOUNCEMENT}http://{address}"),
+        None => say!("Players are introduced at http://{address}, but {NOT_BUILT}."),
+    }
+    let until_idle = until_idle.then_some(IDLE);
+    Ok(Introducer { page, ice_servers, relay_secret, until_idle }.serve(listener)?)
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 impl LinkArgs {

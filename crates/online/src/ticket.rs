@@ -5,9 +5,21 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+<<<<<<< HEAD
 use skidline_iroh::iroh::{EndpointAddr, RelayUrl};
 use skidline_iroh::{Node, Relay};
 use skidline_lobby::{Secret, from_code, to_code};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use skidline_iroh::Relay;
+use skidline_iroh::iroh::{EndpointAddr, TransportAddr};
+use skidline_lobby::{Secret, from_code, to_code};
+=======
+use skidline_iroh::Relay;
+use skidline_iroh::iroh::{EndpointAddr, TransportAddr};
+use skidline_lobby::Secret;
+use skidline_party::{Contact, from_code, to_code};
+use skidline_sync::Bytes;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 const PREFIX: &str = "skid1";
 
@@ -31,6 +43,11 @@ impl Ticket {
             Relay::None | Relay::Public => None,
         };
         Ticket { secret, host, relay_certificate, spare: node.spare_relay().filter(|_| has_relay) }
+    }
+
+    pub fn contact(&self) -> Contact {
+        let address = postcard::to_stdvec(&self.host).unwrap_or_default();
+        Contact { key: Bytes(*self.host.id.as_bytes()), address }
     }
 
     /// Everyone uses the host's relay, so a player who restarts is still where the card says.

@@ -1,14 +1,17 @@
-//! The ways to the other seats: iroh between those who have a ticket, and WebRTC to or from one who came by a link.
+//! The ways to the other seats: iroh between those who have a ticket, and ICE in a league with relays, and to or from one who came by a link.
 
 use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use skidline_iroh::iroh::endpoint::Connection;
 use skidline_iroh::{Links, Node, Path};
-use skidline_lobby::Card;
+use skidline_lobby::{Card, Networks};
 use skidline_net::{Arrival, Transport};
+use skidline_party::OverIroh;
 use skidline_sync::{Roster, Seat, Seats, SecretKey, Wake};
 use skidline_webrtc::{Endpoint, Meeting};
+use tokio::sync::mpsc::Receiver;
 
 use crate::feed::Feed;
 use crate::reel::Reel;
@@ -16,7 +19,9 @@ use crate::reel::Reel;
 /// What a player has before there is a race. One who came by a link has only the endpoint.
 #[derive(Default)]
 pub struct Ways {
-    pub node: Option<Node>,
+    pub node: Option<Arc<Node>>,
+    /// The connections of those who visit the node, until the lobby takes them.
+    pub callers: Option<Receiver<Connection>>,
     pub endpoint: Option<Endpoint>,
     /// The way to spectators, for a player who lets them watch.
     pub feed: Option<Feed>,
@@ -40,6 +45,17 @@ pub struct Survey {
 }
 
 impl Ways {
+    pub fn set_node(&mut self, mut node: Node) {
+        (self.callers, self.node) = (node.guests(), Some(node.into()));
+    }
+
+    /// For the party. Only the first call has a way by the ticket.
+    pub fn networks(&mut self) -> Networks {
+        let over = |(node, callers)| Box::new(OverIroh::sharing(node, callers)) as _;
+        let by_ticket = self.node.clone().zip(self.callers.take()).map(over);
+        Networks { by_ticket, by_link: self.endpoint.as_ref().map(Networks::over) }
+    }
+
     pub fn mesh(
         &mut self,
         card: &Card,
@@ -48,7 +64,7 @@ impl Ways {
         seat: Seat,
     ) -> Result<(Meshes, Survey)> {
         // WebRTC would give a hidden address away. If a lobby let in seats that need it, the other peers pass on what they send.
-        let is_hidden = self.node.as_ref().is_some_and(Node::is_relay_only);
+        let is_hidden = self.node.as_ref().is_some_and(|it| it.is_relay_only());
         let (roster, by_webrtc) = (roster.clone(), card.by_webrtc(seat).filter(|_| !is_hidden));
         let has_ticket = card.players[seat.index()].address.is_some();
         ensure!(
@@ -89,13 +105,16 @@ impl Survey {
         let text = format!("{} links direct, {} relayed", direct.len(), relayed.len());
         let Some(endpoint) = &self.endpoint else { return text };
         let keys = self.roster.seats().iter().filter_map(|seat| self.roster.key(seat));
-        let linked = keys.filter(|key| endpoint.is_linked(key)).count();
+        let paths = keys.filter(|key| endpoint.is_linked(key)).map(|key| endpoint.path(&key));
+        let paths = Vec::from_iter(paths);
+        let relayed = paths.iter().filter(|&&it| it == Some(skidline_webrtc::Path::Relayed));
+        let (linked, relayed) = (paths.len(), relayed.count());
         let unusable = endpoint.unusable_servers().into_iter();
         let unusable = String::from_iter(unusable.map(|it| format!(". This seat {it}")));
         if self.links.is_some() {
-            format!("{text}, {linked} by WebRTC{unusable}")
+            format!("{text}, {linked} by WebRTC ({relayed} relayed){unusable}")
         } else {
-            format!("{linked} links by WebRTC{unusable}")
+            format!("{linked} links by WebRTC ({relayed} relayed){unusable}")
         }
     }
 }
@@ -127,9 +146,14 @@ impl Drop for Meshes {
     }
 }
 
+#[derive(Clone, Copy)]
+pub enum Source {
+    Iroh(usize),
+    Webrtc(skidline_webrtc::Source),
+}
+
 impl Transport for Meshes {
-    /// Which of iroh's connections, if any.
-    type Source = Option<usize>;
+    type Source = Source;
 
     fn send(&mut self, to: Seat, datagram: &[u8]) {
         match &mut self.held {
@@ -140,24 +164,26 @@ impl Transport for Meshes {
 
     fn flush(&mut self) {}
 
-    fn receive(&mut self, mut deliver: impl FnMut(Arrival<Option<usize>>)) -> io::Result<bool> {
+    fn receive(&mut self, mut deliver: impl FnMut(Arrival<Source>)) -> io::Result<bool> {
         let mut more = false;
         if let Some(iroh) = &mut self.iroh {
             more |= iroh.receive(|Arrival { bytes, at, source }| {
-                deliver(Arrival { bytes, at, source: Some(source) })
+                deliver(Arrival { bytes, at, source: Source::Iroh(source) })
             })?;
         }
         if let Some((webrtc, _)) = &mut self.webrtc {
-            more |= webrtc.receive(|Arrival { bytes, at, .. }| {
-                deliver(Arrival { bytes, at, source: None })
+            more |= webrtc.receive(|Arrival { bytes, at, source }| {
+                deliver(Arrival { bytes, at, source: Source::Webrtc(source) })
             })?;
         }
         Ok(more)
     }
 
-    fn follow(&mut self, seat: Seat, source: Option<usize>) {
-        if let (Some(iroh), Some(source)) = (&mut self.iroh, source) {
-            iroh.follow(seat, source);
+    fn follow(&mut self, seat: Seat, source: Source) {
+        match (source, &mut self.iroh, &mut self.webrtc) {
+            (Source::Iroh(source), Some(iroh), _) => iroh.follow(seat, source),
+            (Source::Webrtc(source), _, Some((webrtc, _))) => webrtc.follow(seat, source),
+            _ => {}
         }
     }
 

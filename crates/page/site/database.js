@@ -15,3 +15,6 @@ export function storeOf(database, store) {
     return made.result;
   };
 }
+
+/** All the keys that begin so. */
+export const under = (...key) => IDBKeyRange.bound(key, [...key, []]);

@@ -1,16 +1,35 @@
 //! A seat in a browser, from the lobby to the result and on to the next race.
 
+mod friends;
+
 use std::cell::RefCell;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use n0_future::time::Instant;
+use serde::Serialize;
 use skidline_kart::{Bot, Rules, Skidline};
+<<<<<<< HEAD
 use skidline_lobby::{
     Advice, Card, HostGone, LOBBY_WAIT, Link, Lookout, Notice, Refusal, Room, Secret, Visit,
 };
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use skidline_lobby::{
+    Advice, Card, HostGone, LOBBY_WAIT, Link, Lookout, Notice, Room, Secret, Visit,
+};
+=======
+use skidline_league_client::Client;
+use skidline_lobby::{Card, Company, HostGone, Link, Lot, Notice, Room, Unsaid, Visit};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use skidline_sync::{
+<<<<<<< HEAD
     Bytes, Config, Ending, Frame, Life, Obstacle, Outcome, PROTOCOL_VERSION, RaceResult, Seat,
     SecretKey, Setup, Statement, Time, USUAL_SEATS,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    Bytes, Config, Frame, Life, Outcome, PROTOCOL_VERSION, RaceResult, Seat, SecretKey, Setup,
+    Time, USUAL_SEATS,
+=======
+    Frame, Life, Outcome, PROTOCOL_VERSION, RaceResult, Seat, SecretKey, Time, USUAL_SEATS,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 };
 use skidline_watch::webrtc::{Booth, Follow, Venue};
 use skidline_webrtc::{Endpoint, Player, now, random};
@@ -18,18 +37,28 @@ use skidline_window::{Live, Scene, Stage, Verdict, Watched};
 use wasm_bindgen::prelude::*;
 use web_sys::HtmlCanvasElement;
 
+use crate::locker::{Locker, Organiser, label};
 use crate::picture::Picture;
+use crate::queue::{Called, Queue, Wishes};
+use friends::Doubt;
 
 const BOT_PRESSES_PER_S: f64 = 3.0;
+<<<<<<< HEAD
 /// A host on a phone is away while it sends the link. With no limit, an open tab would keep a host's server up for ever.
 const WAIT_FOR_HOST: Duration = Duration::from_secs(10 * 60);
 const NO_LINK: &str =
     ". If the others were there, your networks let no link through: those need a TURN server";
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+/// A host on a phone is away while it sends the link. With no limit, an open tab would keep a host's server up for ever.
+const WAIT_FOR_HOST: Duration = Duration::from_secs(10 * 60);
+=======
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 thread_local! {
     static TRACE: RefCell<String> = const { RefCell::new(String::new()) };
 }
 
+<<<<<<< HEAD
 /// All that must outlast a reload. The page stores it as JSON. It never holds a life.
 #[derive(Serialize, Deserialize)]
 pub struct Locker {
@@ -63,10 +92,37 @@ pub struct Locker {
     feed: Option<u32>,
 }
 
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+/// All that must outlast a reload. The page stores it as JSON. It never holds a life.
+#[derive(Serialize, Deserialize)]
+pub struct Locker {
+    pub link: Link,
+    pub seed: Bytes<32>,
+    name: String,
+    /// For a host: how long its races last, and with how many people the first starts by itself.
+    seconds: u32,
+    expected: usize,
+    /// The last race that got as far as the start.
+    pub card: Option<Card>,
+    is_over: bool,
+    pub result: Option<String>,
+    /// What goes beside each place of its ranking.
+    #[serde(default)]
+    notes: Vec<String>,
+    /// The signed record of a race that broke off with no result.
+    abandonment: Option<String>,
+    /// The player has asked for another race since.
+    wants_more: bool,
+    /// If spectators may watch through this seat, how many seconds behind.
+    feed: Option<u32>,
+}
+
+=======
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 /// What the page shows around the canvas.
 #[derive(Default, Serialize)]
 struct Status {
-    /// `lobby`, `racing`, `leaving` or `over`.
+    /// `lobby`, `queue`, `racing`, `leaving` or `over`.
     phase: &'static str,
     link: String,
     /// For spectators, if they may watch.
@@ -84,12 +140,15 @@ struct Status {
     frame: i32,
     /// The others may still need this tab.
     is_busy: bool,
+    /// The missing have had their time, and the player may finish unranked.
+    is_overdue: bool,
     /// The host, or the server, is not there.
     is_unanswered: bool,
     /// The race may have a result that only the rivals can give this tab.
     lacks_result: bool,
     /// The STUN and TURN servers that it does without.
     servers: Vec<String>,
+<<<<<<< HEAD
 }
 
 /// What a player of this name is called in a race.
@@ -155,14 +214,83 @@ impl Locker {
         roster["names"] = card.names().0[..card.players.len()].into();
         Some(roster.to_string())
     }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+}
+
+/// What a player of this name is called in a race.
+#[wasm_bindgen]
+pub fn label(name: String) -> String {
+    let (key, life) = (SecretKey::from_seed([0; 32]).public(), random());
+    skidline_lobby::Player { name, bot: false, key, address: None, life }.label()
+}
+
+/// The locker of a player who follows `link`.
+#[wasm_bindgen]
+pub fn locker_to_join(link: &str, name: String) -> Result<String, JsError> {
+    Ok(serde_json::to_string(&Locker::new(link.parse()?, random(), name))?)
+}
+
+/// The locker of a player who opens a race of their own.
+#[wasm_bindgen]
+pub fn locker_to_host(
+    page: String,
+    introducer: String,
+    name: String,
+    seconds: u32,
+    expected: usize,
+) -> Result<String, JsError> {
+    let seed = random();
+    let link = Link {
+        page,
+        introducer,
+        secret: Secret::draw(),
+        host: SecretKey::from_seed(seed.0).public(),
+    };
+    let (seconds, expected) = (seconds.clamp(1, 3600), expected.clamp(2, USUAL_SEATS));
+    Ok(serde_json::to_string(&Locker { seconds, expected, ..Locker::new(link, seed, name) })?)
+}
+
+impl Locker {
+    fn new(link: Link, seed: Bytes<32>, name: String) -> Locker {
+        let (card, result) = (None, None);
+        Locker {
+            link,
+            seed,
+            name,
+            seconds: 0,
+            expected: 0,
+            card,
+            is_over: false,
+            result,
+            notes: Vec::new(),
+            abandonment: None,
+            wants_more: false,
+            feed: None,
+        }
+    }
+
+    /// The last race's `roster.json`, with the players' names, which the race's own name vouches for.
+    pub fn roster(&self) -> Option<String> {
+        let card = self.card.as_ref()?;
+        let mut roster = serde_json::to_value(card.roster().ok()?).ok()?;
+        roster["protocol"] = card.protocol().into();
+        roster["names"] = card.names().0[..card.players.len()].into();
+        Some(roster.to_string())
+    }
+=======
+    /// Who would hear it in the chat, with the round trip to each in milliseconds.
+    listeners: Vec<(String, u128)>,
+    redrawn: Option<String>,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 #[wasm_bindgen]
 pub struct Racer {
     locker: Locker,
     key: SecretKey,
-    /// A guest has none between races, so that an open tab keeps no introducer waiting.
     endpoint: Option<Endpoint>,
+    /// From the first lobby that this page is let into.
+    company: Option<Company>,
     /// A host's, even in the race: a guest may have missed the card.
     room: Option<Room>,
     phase: Phase,
@@ -182,43 +310,48 @@ pub struct Racer {
     end: Option<(Frame, Vec<Seat>, Vec<Seat>)>,
     /// Why a guest who has not raced yet has no answer, and since when.
     unanswered: Option<(HostGone, Time)>,
-}
-
-struct Doubt {
-    lookout: Lookout,
-    /// For the host's next race.
-    life: Life,
-    visit: Option<Box<Visit>>,
-    notice: Option<Notice>,
+    /// That the host drew this race's track more than once.
+    redrawn: Option<String>,
+    /// In a league.
+    client: Option<Client>,
+    wishes: Wishes,
+    /// For a league's race that this page was called to: the last second to start it in by this machine's clock, and when to stop waiting.
+    deadline: Option<(u64, Instant)>,
 }
 
 enum Phase {
-    /// With the life that this page has announced.
-    Lobby {
-        life: Life,
-        visit: Option<Box<Visit>>,
-        notice: Option<Notice>,
-    },
+    Lobby { lot: Lot, visit: Option<Box<Visit>>, notice: Option<Notice> },
+    Queue(Queue),
     Racing(Box<Player<Watched>>, Live),
     Over,
 }
 
 #[wasm_bindgen]
 impl Racer {
-    /// Takes up where `locker` says that this player was.
+    /// Takes up where `locker` says that this player was. `wishes` are what it asks of a league, as JSON.
+    // `hides` keeps the address from rivals. It is off since a relay adds to the round trip and costs its owner. Turn it
+    // on among strangers. See `journal/ice.md`.
+    // `is_traced` lets the race be checked afterwards. It is off since each settled state is then hashed, and the lines
+    // are kept. Turn it on for tests, or to report a fault. See "Traces" in `journal/page.md`.
     #[wasm_bindgen(constructor)]
     pub fn new(
         canvas: HtmlCanvasElement,
         locker: &str,
         has_bot: bool,
         is_traced: bool,
+        hides: bool,
+        wishes: &str,
     ) -> Result<Racer, JsError> {
-        let locker: Locker = serde_json::from_str(locker)?;
+        let mut locker: Locker = serde_json::from_str(locker)?;
+        locker.hides |= hides;
+        // A feed would show its address to spectators.
+        locker.feed.take_if(|_| hides);
         let rules =
             Rules { seats: USUAL_SEATS, seconds: 50, state_bytes: 0, stick_bits: 0, seed: 0 };
         let mut racer = Racer {
             key: SecretKey::from_seed(locker.seed.0),
             endpoint: None,
+            company: None,
             room: None,
             phase: Phase::Over,
             herald: None,
@@ -233,38 +366,41 @@ impl Racer {
             replay: Vec::new(),
             end: None,
             unanswered: None,
+            redrawn: None,
+            client: locker.client()?,
+            wishes: serde_json::from_str(wishes)?,
+            deadline: None,
             locker,
         };
         let Some(card) = racer.locker.card.clone() else {
-            racer.gather(random())?;
+            racer.again()?;
             return Ok(racer);
         };
-        if card.protocol() != PROTOCOL_VERSION {
+        if racer.locker.protocol() != PROTOCOL_VERSION {
             let summary = format!(
                 "That race is of version {} of the protocol, and this page is newer",
-                card.protocol()
+                racer.locker.protocol()
             );
             racer.scene.stage =
                 Stage::Over(Verdict { ranking: Vec::new(), summary, verified: false });
             return Ok(racer);
         }
-        if racer.is_host() {
+        if let Some(secret) = racer.locker.link().map(|it| it.secret).filter(|_| racer.is_host()) {
             racer.endpoint()?;
-            racer.room = Some(Room::resume(racer.locker.link.secret, &card));
+            racer.room = Some(Room::resume(secret, &card, &racer.lot()));
         }
         match (racer.locker.is_over, racer.locker.wants_more) {
             // A fresh life, which can rejoin the race but never start it.
             (false, _) => {
                 racer.race(card, random())?;
-                let lookout = Lookout::new(now());
-                let doubt = Doubt { lookout, life: random(), visit: None, notice: None };
-                racer.doubt = (!racer.is_host()).then_some(doubt);
+                let is_guest = racer.locker.link().is_some() && !racer.is_host();
+                racer.doubt = is_guest.then(|| Doubt::new(racer.lot()));
             }
             (true, false) => {
                 racer.recall(&card)?;
                 racer.herald = racer.pass_on(&card);
             }
-            (true, true) => racer.gather(random())?,
+            (true, true) => racer.again()?,
         }
         Ok(racer)
     }
@@ -272,14 +408,12 @@ impl Racer {
     /// Looks after the lobby. Call it from a timer, which goes on in a hidden tab. `start` is the host's wish.
     pub fn poll(&mut self, start: bool) -> Result<(), JsError> {
         self.see_off_spectators();
-        self.look_out()?;
-        let mut own = None;
-        if let (Some(room), Some(endpoint)) = (&mut self.room, &self.endpoint) {
-            // In this order, so that the page can store a new card before any guest is sent it.
-            room.answer(endpoint);
-            room.advance(now(), start);
-            own = Some(room.notice(&endpoint.key()));
+        self.take_papers();
+        match self.locker.link().cloned() {
+            Some(link) => self.mind_the_lobby(&link, start),
+            None => self.mind_the_queue(),
         }
+<<<<<<< HEAD
         let Phase::Lobby { life, visit, notice } = &mut self.phase else { return Ok(()) };
         let since = self.unanswered.take().map_or(now(), |(_, since)| since);
         *notice = match visit.as_deref_mut().map_or(Ok(own), Visit::poll) {
@@ -310,6 +444,29 @@ impl Racer {
                 }
                 _ => Ok(()),
             },
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        let Phase::Lobby { life, visit, notice } = &mut self.phase else { return Ok(()) };
+        let since = self.unanswered.take().map_or(now(), |(_, since)| since);
+        *notice = match visit.as_deref_mut().map_or(Ok(own), Visit::poll) {
+            Ok(notice) => notice,
+            Err(gone) if self.locker.card.is_none() && now() - since < WAIT_FOR_HOST => {
+                self.unanswered = Some((gone, since));
+                None
+            }
+            Err(gone) => return self.turn_back(gone),
+        };
+        match (notice.clone(), *life) {
+            (Some(Notice::Refused(refusal)), _) => self.turn_back(refusal),
+            (Some(Notice::Start(card)), life) => self.race(card, life),
+            _ => Ok(()),
+=======
+    }
+
+    /// Keeps the player out of a league's queue while it is so.
+    pub fn set_away(&self, is_away: bool) {
+        if let Phase::Queue(queue) = &self.phase {
+            queue.set_away(is_away);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
     }
 
@@ -323,8 +480,21 @@ impl Racer {
     /// One animation frame.
     pub fn frame(&mut self) -> Result<(), JsError> {
         if let Phase::Racing(player, live) = &mut self.phase {
+<<<<<<< HEAD
             let button = self.bot.as_mut().map_or(self.is_pressed, |bot| bot.button(now()));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            let pressed = self.button.0 | std::mem::take(&mut self.button.1);
+            let button = self.bot.as_mut().map_or(pressed, |bot| bot.button(now()));
+=======
+            let was_over = self.locker.is_over;
+            let pressed = self.button.0 | std::mem::take(&mut self.button.1);
+            let button = self.bot.as_mut().map_or(pressed, |bot| bot.button(now()));
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             live.refresh(player, button, &mut self.scene)?;
+            // It has chosen to go, and has no button left with which to say so again.
+            if player.has_left() && !player.is_unranked() {
+                player.leave();
+            }
             player.with_node(|node| {
                 self.booth.iter_mut().for_each(|booth| booth.tick(node, now()));
                 self.replay.extend(node.take_replay());
@@ -334,6 +504,7 @@ impl Racer {
             if let Some(ending) = player.ending().filter(|_| !self.locker.is_over) {
                 (self.locker.is_over, self.locker.result) =
                     (true, ending.result().map(RaceResult::to_json));
+<<<<<<< HEAD
                 self.locker.abandonment = player.abandonment().map(|it| it.to_json());
                 self.locker.has_left = player.has_left();
                 if let Stage::Over(verdict) = &mut self.scene.stage {
@@ -349,6 +520,10 @@ impl Racer {
                     }
                     self.locker.summary = Some(verdict.summary.clone());
                 }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+                self.locker.abandonment = player.abandonment().map(|it| it.to_json());
+=======
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
                 let statement = ending.result().and_then(|it| it.verify(player.roster()).ok());
                 self.end = statement.and_then(|it| match it.outcome {
                     Outcome::Finished { frame, ranking, .. } => Some((frame, ranking, it.removed)),
@@ -361,17 +536,33 @@ impl Racer {
                 self.locker.notes = notes(&self.scene, ranking, removed, has_times);
                 self.end.take_if(|_| has_times);
             }
-            if player.is_done() {
+            let is_called_off = player.view().status == skidline_sync::Status::Lobby
+                && self.deadline.is_some_and(|(_, at)| at <= Instant::now());
+            if is_called_off {
+                (self.locker.is_over, self.scene.stage) =
+                    (true, Stage::Over(Verdict::called_off()));
+            }
+            // At once, since a tab may be closed at any time.
+            if let Some(client) = self.client.clone().filter(|_| self.locker.is_over && !was_over) {
+                client.report(player.roster().race(), player.summary());
+                let key = self.key.clone();
+                n0_future::task::spawn(async move { client.run_errands(&key).await });
+            }
+            let is_done = is_called_off || player.is_done();
+            self.take_papers();
+            if is_done {
                 self.phase = Phase::Over;
-                self.endpoint.take_if(|_| self.room.is_none());
+                self.hang_up();
             }
         }
         if self
             .herald
-            .take_if(|it| it.refresh(Default::default()).is_err() || it.is_done())
-            .is_some()
+            .as_mut()
+            .is_some_and(|it| it.refresh(Default::default()).is_err() || it.is_done())
         {
-            self.endpoint.take_if(|_| self.room.is_none());
+            self.take_papers();
+            self.herald = None;
+            self.hang_up();
         }
         self.see_off_spectators();
         self.scene.has_touch = self.has_touch;
@@ -396,7 +587,7 @@ impl Racer {
     // 0.36%, and each takes 37 kbit/s. It is off since they learn the player's address, and could coach. Turn it on
     // for a race that is meant to be seen. See `journal/watching.md`.
     pub fn set_feed(&mut self, hold_back: Option<u32>) {
-        self.locker.feed = hold_back;
+        self.locker.feed = hold_back.filter(|_| !self.locker.hides);
     }
 
     /// Leaves politely. The tab should stay open while its status `is_busy`.
@@ -406,8 +597,16 @@ impl Racer {
         }
     }
 
-    /// Goes back to the lobby, once this race needs the tab no more.
+    /// Leaves, and drives on alone. It does nothing if the missing have just come back.
+    pub fn finish_unranked(&mut self) {
+        if let Phase::Racing(player, _) = &mut self.phase {
+            let _the_race_goes_on = player.finish_unranked();
+        }
+    }
+
+    /// Goes back to the lobby or the queue, once this race needs the tab no more.
     pub fn again(&mut self) -> Result<(), JsError> {
+<<<<<<< HEAD
         match (&self.phase, &self.scene.stage) {
             (Phase::Over, _) | (Phase::Lobby { .. }, Stage::Over(_)) => self.gather(random()),
             _ => Ok(()),
@@ -440,6 +639,34 @@ impl Racer {
         {
             (self.locker.notes, self.end) = (notes(&scene, ranking, removed, true), None);
         }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        if matches!(self.phase, Phase::Over) { self.gather(random()) } else { Ok(()) }
+=======
+        match (self.locker.link(), &self.client) {
+            _ if !matches!(self.phase, Phase::Over) => {}
+            (None, None) => {}
+            (Some(link), _) => self.gather(&link.clone(), self.lot())?,
+            (_, Some(client)) => {
+                let Locker { name, card, result, .. } = &self.locker;
+                let gave_up = card.as_ref().filter(|_| result.is_none()).map(|it| it.race.clone());
+                let entry = self.wishes.entry(label(name), gave_up)?;
+                self.wait_in(Phase::Queue(Queue::join(client, &self.key, entry)));
+                self.endpoint = None;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends a line to the chat, or says why not.
+    pub fn say(&mut self, text: &str) -> Option<String> {
+        let said = self.company.as_mut().map_or(Err(Unsaid::Alone), |it| it.say(text));
+        said.err().map(|it| it.to_string())
+    }
+
+    /// The next line of the chat.
+    pub fn poll_line(&mut self) -> Option<String> {
+        self.company.as_mut()?.poll_line()
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     /// What to store, as JSON.
@@ -449,7 +676,7 @@ impl Racer {
 
     /// The last race's `roster.json`.
     pub fn roster(&self) -> Option<String> {
-        self.locker.roster()
+        self.locker.roster_file()
     }
 
     /// The replay's lines since the last call.
@@ -464,10 +691,12 @@ impl Racer {
 
     /// What to show, as JSON.
     pub fn status(&self) -> Result<String, JsError> {
-        let (link, is_host) = (self.locker.link.to_string(), self.is_host());
+        let link = self.locker.link().map(ToString::to_string).unwrap_or_default();
+        let is_host = self.is_host();
         let mut status =
             Status { link, is_host, frame: self.scene.race.frame().0, ..Status::default() };
         match (&self.phase, &self.scene.stage) {
+<<<<<<< HEAD
             (Phase::Lobby { notice, .. }, Stage::Lobby(_)) => {
                 let is_introduced = self.endpoint.as_ref().is_some_and(Endpoint::is_introduced);
                 if let Some(Notice::Gathering(people)) = notice {
@@ -484,6 +713,27 @@ impl Racer {
                 let unusable = self.endpoint.iter().flat_map(Endpoint::unusable_servers);
                 status.servers = unusable.map(|it| format!("This seat {it}.")).collect();
             }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            (Phase::Lobby { notice, .. }, _) => {
+                let is_introduced = self.endpoint.as_ref().is_some_and(Endpoint::is_introduced);
+                if let Some(Notice::Gathering(people)) = notice {
+                    status.names = people.iter().map(|it| it.label()).collect();
+                    status.own = people.iter().position(|it| it.key == self.key.public());
+                }
+                status.can_start = is_host && status.names.len() > 1;
+                (status.phase, status.text) =
+                    ("lobby", lobby_text(notice, is_host, is_introduced).into());
+                if let Some((gone, _)) = self.unanswered {
+                    (status.text, status.is_unanswered) =
+                        (format!("Still trying, but {gone}"), true);
+                }
+                let unusable = self.endpoint.iter().flat_map(Endpoint::unusable_servers);
+                status.servers = unusable.map(|it| format!("This seat {it}.")).collect();
+            }
+=======
+            (Phase::Lobby { notice, .. }, _) => self.show_the_lobby(notice, &mut status),
+            (Phase::Queue(queue), _) => (status.phase, status.text) = ("queue", queue.text()),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             (_, Stage::Over(verdict)) => {
                 status.names =
                     verdict.ranking.iter().map(|&it| self.scene.names[it].clone()).collect();
@@ -492,15 +742,41 @@ impl Racer {
                 status.own = verdict.ranking.iter().position(|&it| it == self.scene.seat);
                 (status.phase, status.text) = ("over", verdict.summary.clone());
             }
+            (_, Stage::Unranked) => (status.phase, status.text) = ("racing", "Unranked".into()),
+            (Phase::Racing(player, _), Stage::Waiting(reason))
+                if player.has_left() && player.holdup().is_some() =>
+            {
+                (status.phase, status.text) = ("leaving", reason.clone());
+            }
             (Phase::Racing(player, _), _) if player.has_left() => {
                 (status.phase, status.text) =
                     ("leaving", "Staying on while the others need your vote, 80 s at most.".into());
             }
-            (_, Stage::Waiting(reason)) => (status.phase, status.text) = ("racing", reason.clone()),
+            (_, Stage::Waiting(reason) | Stage::Overdue(reason)) => {
+                (status.phase, status.text) = ("racing", reason.clone())
+            }
             _ => status.phase = "racing",
         }
+<<<<<<< HEAD
         status.watch_link = self.locker.feed.map(|_| self.follow().to_string());
         status.lacks_result = self.lacks_result();
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        status.watch_link = self.locker.feed.map(|_| self.follow().to_string());
+=======
+        // A relay is first asked when the race begins, so its refusal is shown with the ending.
+        let unusable = self.endpoint.iter().flat_map(Endpoint::unusable_servers);
+        status.servers = unusable.map(|it| format!("This seat {it}.")).collect();
+        let listeners =
+            self.company.iter().filter(|_| status.phase != "racing").flat_map(Company::listeners);
+        status.listeners = listeners.map(|(name, trip)| (name, trip.as_millis().max(1))).collect();
+        status.redrawn = match &self.phase {
+            Phase::Lobby { lot, .. } => lot.warning(),
+            _ => self.redrawn.clone(),
+        };
+        status.watch_link = self.locker.feed.and(self.follow()).map(|it| it.to_string());
+        status.is_overdue =
+            status.phase == "racing" && matches!(self.scene.stage, Stage::Overdue(_));
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         status.is_busy = matches!(self.phase, Phase::Racing(..));
         status.seat = Some(self.scene.seat).filter(|_| status.phase != "lobby");
         Ok(serde_json::to_string(&status)?)
@@ -509,9 +785,10 @@ impl Racer {
 
 impl Racer {
     fn is_host(&self) -> bool {
-        self.key.public() == self.locker.link.host
+        self.locker.link().is_some_and(|it| it.host == self.key.public())
     }
 
+<<<<<<< HEAD
     fn lacks_result(&self) -> bool {
         self.locker.result.is_none()
             && !self.locker.has_left
@@ -525,6 +802,15 @@ impl Racer {
     fn follow(&self) -> Follow {
         let Link { page, introducer, secret, .. } = &self.locker.link;
         Follow { player: self.key.public(), venue: Venue::beside(page, introducer, &secret.name()) }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    fn follow(&self) -> Follow {
+        let Link { page, introducer, secret, .. } = &self.locker.link;
+        Follow { player: self.key.public(), venue: Venue::beside(page, introducer, &secret.name()) }
+=======
+    fn follow(&self) -> Option<Follow> {
+        let venue = |it: &Link| Venue::beside(&it.page, &it.introducer, &it.secret.name());
+        Some(Follow { player: self.key.public(), venue: self.locker.link().map(venue)? })
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     fn see_off_spectators(&mut self) {
@@ -533,21 +819,33 @@ impl Racer {
     }
 
     fn endpoint(&mut self) -> Result<Endpoint, JsError> {
-        let open = || Endpoint::open(self.key.clone(), &self.locker.link.meeting());
+        let open = || Endpoint::open(self.key.clone(), &self.locker.meeting());
         let endpoint = self.endpoint.take().map_or_else(open, Ok)?;
         Ok(self.endpoint.insert(endpoint).clone())
     }
 
-    fn me(&self, life: Life) -> skidline_lobby::Player {
-        let (name, key) = (self.locker.name.clone(), self.key.public());
-        skidline_lobby::Player { name, bot: false, key, address: None, life }
+    /// After its race a guest stays linked only while the host is, so that an open tab keeps no introducer waiting.
+    fn hang_up(&mut self) {
+        let host = self.locker.link().map(|it| it.host).filter(|_| self.company.is_some());
+        let has_a_host =
+            self.endpoint.as_ref().zip(host).is_some_and(|(it, host)| it.is_linked(&host));
+        if matches!(self.phase, Phase::Over)
+            && self.herald.is_none()
+            && self.room.is_none()
+            && !has_a_host
+        {
+            (self.company, self.endpoint) = (None, None);
+        }
     }
 
-    fn visit(&mut self, life: Life) -> Result<Box<Visit>, JsError> {
-        let after = self.locker.card.as_ref().map_or(0, |it| it.heat);
-        Ok(Box::new(Visit::new(&self.endpoint()?, &self.locker.link, self.me(life), after)))
+    fn wait_in(&mut self, phase: Phase) {
+        self.take_papers();
+        (self.herald, self.doubt, self.deadline) = (None, None, None);
+        (self.phase, self.locker.wants_more) = (phase, true);
+        (self.scene.stage, self.scene.prompt) = (Stage::Lobby(Vec::new()), String::new());
     }
 
+<<<<<<< HEAD
     /// Goes from a rejoined race to the host's next one, if that is the [`Lookout`]'s advice.
     fn look_out(&mut self) -> Result<(), JsError> {
         let Some(mut doubt) = self.doubt.take() else { return Ok(()) };
@@ -556,7 +854,20 @@ impl Racer {
             Phase::Racing(player, _) => player.view().status,
             // It has the result from a rival, and never got back into the race.
             _ => skidline_sync::Status::Lobby,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    /// Goes from a rejoined race to the host's next one, if that is the [`Lookout`]'s advice.
+    fn look_out(&mut self) -> Result<(), JsError> {
+        let (Some(mut doubt), Phase::Racing(player, _)) = (self.doubt.take(), &self.phase) else {
+            return Ok(());
+=======
+    fn mind_the_queue(&mut self) -> Result<(), JsError> {
+        let (Phase::Queue(queue), Organiser::League(league)) =
+            (&mut self.phase, &mut self.locker.organiser)
+        else {
+            return Ok(());
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         };
+<<<<<<< HEAD
         match doubt.lookout.advise(now(), race, doubt.notice.as_ref()) {
             Advice::Wait => {}
             Advice::Ask => {
@@ -564,17 +875,39 @@ impl Racer {
                 let polled = visit.poll();
                 (doubt.visit, doubt.notice) =
                     (polled.is_ok().then_some(visit), polled.ok().flatten());
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        match doubt.lookout.advise(now(), player.view().status, doubt.notice.as_ref()) {
+            _ if player.has_left() => return Ok(()),
+            Advice::Wait => {}
+            Advice::Ask => {
+                let mut visit = doubt.visit.take().map_or_else(|| self.visit(doubt.life), Ok)?;
+                let polled = visit.poll();
+                (doubt.visit, doubt.notice) =
+                    (polled.is_ok().then_some(visit), polled.ok().flatten());
+=======
+        match queue.poll() {
+            None => Ok(()),
+            Some(Err(refusal)) => self.turn_back(refusal),
+            Some(Ok(Called { signed, card, life, deadline })) => {
+                (league.call, self.deadline) = (Some(signed), Some(deadline));
+                self.race(card, life)
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             }
+<<<<<<< HEAD
             Advice::Stay => {
                 self.endpoint.take_if(|_| matches!(self.phase, Phase::Over));
                 return Ok(());
             }
             Advice::MoveOn => return self.gather(doubt.life),
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            Advice::Stay => return Ok(()),
+            Advice::MoveOn => return self.gather(doubt.life),
+=======
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
-        self.doubt = Some(doubt);
-        Ok(())
     }
 
+<<<<<<< HEAD
     fn gather(&mut self, life: Life) -> Result<(), JsError> {
         (self.herald, self.doubt) = (None, None);
         self.endpoint()?;
@@ -585,12 +918,42 @@ impl Racer {
             None if is_host => {
                 let introducer = Some(link.introducer.clone());
                 self.room = Some(Room::new(link.secret, me, *expected, *seconds, introducer))
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    fn gather(&mut self, life: Life) -> Result<(), JsError> {
+        (self.herald, self.doubt) = (None, None);
+        self.endpoint()?;
+        let (is_host, me, mut visit) = (self.is_host(), self.me(life), None);
+        let Locker { link, seconds, expected, .. } = &self.locker;
+        match &mut self.room {
+            Some(room) => room.reopen(me),
+            None if is_host => {
+                self.room = Some(Room::new(link.secret, me, *expected, *seconds, None))
+=======
+    /// A record can come before the ending, and a proof after it, in a hidden tab too.
+    fn take_papers(&mut self) {
+        let proof = match &self.phase {
+            Phase::Racing(player, _) => {
+                self.locker.abandonment = player.abandonment().map(|it| it.to_json());
+                player.late_proof()
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             }
+<<<<<<< HEAD
             None => visit = Some(self.visit(life)?),
         }
         (self.phase, self.unanswered) = (Phase::Lobby { life, visit, notice: None }, None);
         self.show_lobby();
         Ok(())
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            None => visit = Some(self.visit(life)?),
+        }
+        (self.phase, self.locker.wants_more) = (Phase::Lobby { life, visit, notice: None }, true);
+        (self.scene.stage, self.scene.prompt) = (Stage::Lobby(Vec::new()), String::new());
+        Ok(())
+=======
+            _ => self.herald.as_ref().and_then(Player::late_proof),
+        };
+        self.locker.proof = proof.map(|it| it.to_json()).or(self.locker.proof.take());
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     fn show_lobby(&mut self) {
@@ -600,33 +963,45 @@ impl Racer {
 
     fn race(&mut self, card: Card, life: Life) -> Result<(), JsError> {
         self.set_scene(&card)?;
-        let mut game = Watched::new(card.game());
-        if self.is_traced {
-            game =
-                game.traced(self.scene.seat, |lines, _| TRACE.with_borrow_mut(|it| *it += lines));
+        self.locker.card = Some(card.clone());
+        let (game, mut setup) = (Watched::new(card.game()), self.locker.setup(life)?);
+        if let Some((start_by, _)) = self.deadline {
+            setup.roster = setup.roster.with_start_by(start_by);
         }
-        let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
-        let setup = Setup { config, ..Setup::new(card.roster()?, self.key.clone(), life) };
-        let player = Player::start(game, setup, &self.endpoint()?)?;
+        let mut player = Player::start(game, setup, &self.endpoint()?)?;
+        if self.is_traced {
+            player
+                .trace(|lines| TRACE.with_borrow_mut(|it| *it += &String::from_utf8_lossy(lines)));
+        }
         self.booth = self.open_booth(&card);
         self.end = None;
         self.phase = Phase::Racing(Box::new(player), Live::default());
         let locker = &mut self.locker;
+<<<<<<< HEAD
         (locker.abandonment, locker.notes, locker.summary) = Default::default();
         locker.proof.take_if(|_| locker.card.as_ref() != Some(&card));
         (locker.has_left, locker.was_turned_back) = (false, false);
         (locker.card, locker.result, locker.is_over, locker.wants_more) =
             (Some(card), None, false, false);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        (locker.abandonment, locker.notes) = (None, Vec::new());
+        (locker.card, locker.result, locker.is_over, locker.wants_more) =
+            (Some(card), None, false, false);
+=======
+        (locker.result, locker.abandonment, locker.proof) = (None, None, None);
+        (locker.notes, locker.is_over, locker.wants_more) = (Vec::new(), false, false);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         Ok(())
     }
 
     /// A feed that can't be opened is no reason not to race.
     fn open_booth(&self, card: &Card) -> Option<Booth> {
         let (venue, hold_back) =
-            (self.follow().venue, Duration::from_secs(self.locker.feed?.into()));
+            (self.follow()?.venue, Duration::from_secs(self.locker.feed?.into()));
         Booth::open(self.key.clone(), &card.roster().ok()?, &venue, hold_back, card.names().0).ok()
     }
 
+<<<<<<< HEAD
     /// The lobby has no race for this player. One who has raced is shown that race again, with the `news`.
     fn turn_back(&mut self, news: String, why: impl std::error::Error) -> Result<(), JsError> {
         if self.locker.card.is_none() {
@@ -640,6 +1015,18 @@ impl Racer {
     fn show_last_race(&mut self, news: String) -> Result<(), JsError> {
         let Some(card) = self.locker.card.clone() else { return Ok(()) };
         (self.locker.wants_more, self.locker.was_turned_back) = (false, true);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    /// There is no next race. The result of the last may not have been saved yet, so that is shown again.
+    fn turn_back(&mut self, why: impl std::error::Error) -> Result<(), JsError> {
+        let Some(card) = self.locker.card.clone() else { return Err(why.into()) };
+        (self.phase, self.endpoint, self.locker.wants_more) = (Phase::Over, None, false);
+=======
+    /// There is no next race. The result of the last may not have been saved yet, so that is shown again.
+    fn turn_back(&mut self, why: impl std::error::Error) -> Result<(), JsError> {
+        let Some(card) = self.locker.card.clone() else { return Err(why.into()) };
+        (self.company, self.endpoint) = (None, None);
+        (self.phase, self.locker.wants_more) = (Phase::Over, false);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         self.recall(&card)?;
         if let Stage::Over(verdict) = &mut self.scene.stage {
             verdict.summary += &format!(". {news}");
@@ -652,7 +1039,7 @@ impl Racer {
         self.set_scene(card)?;
         let result = self.locker.result.as_deref().and_then(|it| RaceResult::from_json(it).ok());
         self.scene.stage = Stage::Over(match result {
-            Some(result) => Verdict::of_result(&result, &card.roster()?, &self.scene.names),
+            Some(result) => Verdict::of_result(&result, &self.locker.roster()?, &self.scene.names),
             None => Verdict {
                 ranking: Vec::new(),
                 summary: self
@@ -668,8 +1055,7 @@ impl Racer {
 
     fn pass_on(&mut self, card: &Card) -> Option<Player<Skidline>> {
         let result = RaceResult::from_json(self.locker.result.as_ref()?).ok()?;
-        let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
-        let setup = Setup { config, ..Setup::new(card.roster().ok()?, self.key.clone(), random()) };
+        let setup = self.locker.setup(random()).ok()?;
         let player = Player::start(card.game(), setup, &self.endpoint().ok()?).ok()?;
         player.with_node(|node| node.recall_result(result)).ok()?;
         self.booth = self.open_booth(card);
@@ -685,6 +1071,7 @@ impl Racer {
         Ok(())
     }
 }
+<<<<<<< HEAD
 
 /// What goes beside each place of the ranking.
 fn notes(scene: &Scene, ranking: &[Seat], removed: &[Seat], has_times: bool) -> Vec<String> {
@@ -708,3 +1095,19 @@ fn lobby_text(notice: &Option<Notice>, is_host: bool, is_introduced: bool) -> &'
         _ => "Looking for the host…",
     }
 }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+
+fn lobby_text(notice: &Option<Notice>, is_host: bool, is_introduced: bool) -> &'static str {
+    match notice {
+        _ if !is_introduced => "Looking for the server that introduces the players…",
+        Some(Notice::Gathering(_)) if is_host => {
+            "Send your friends the link, and start when they are in."
+        }
+        Some(Notice::Gathering(_)) => "The host starts the race. Keep this tab in view.",
+        Some(Notice::Filling(_)) => "The race is about to start…",
+        Some(Notice::Closed) => "Waiting for the host to open the next race…",
+        _ => "Looking for the host…",
+    }
+}
+=======
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)

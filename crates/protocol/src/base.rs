@@ -3,6 +3,7 @@
 pub mod bytes;
 pub mod config;
 pub mod divergence;
+pub mod fields;
 pub mod game;
 pub mod obstacle;
 pub mod ranking;

@@ -57,7 +57,7 @@ pub fn start(present: &str, setup: Hash) -> Ruling {
 
 /// Suspends `lost` after this frame.
 pub fn strike(lost: &str, after: i32) -> Ruling {
-    Ruling::Strike { after: Frame(after), out: seats(lost) }
+    Ruling::Strike(Strike::bare(Frame(after), seats(lost)))
 }
 
 /// A ruling that changes nothing but the turn.

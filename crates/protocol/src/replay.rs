@@ -88,11 +88,6 @@ impl Conditions {
         hash
     }
 
-    /// The checkpoint interval of the conditions with this hash, or the nearest that a session takes.
-    pub fn interval_in(hash: Hash) -> u16 {
-        u16::from_le_bytes([hash.0[2], hash.0[3]]).clamp(120, 600)
-    }
-
     /// Stands for the hash of a peer of another version, which says nothing to this one. No input delay is so long.
     pub fn of_another_protocol() -> Hash {
         crate::Bytes([u8::MAX; _])

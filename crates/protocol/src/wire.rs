@@ -7,21 +7,33 @@ pub use crate::protocol::agreement::{Agreement, Ballot, Opinion, Round};
 pub use crate::protocol::chain::{CHAIN, Chain, ChainLink};
 pub use crate::protocol::checkpoint::{Checkpoint, CheckpointCertificate, CheckpointVote};
 pub use crate::protocol::halts::{Complaint, Halt, Halts, Progress, Turn};
+pub use crate::protocol::holdings::{Holdings, MOST_HELD, holdings};
 pub use crate::protocol::join_request::JoinRequest;
 pub use crate::protocol::lineup::Lineup;
 pub use crate::protocol::log::{Entry, Log, Vote};
 pub use crate::protocol::mark::{Cell, Deadlines, Mark, Stance, Term, Terms};
 pub use crate::protocol::message::Message;
 pub use crate::protocol::packet::{
+<<<<<<< HEAD
     Header, Held, LONGEST_PART, Legacy, LinkKey, Need, Packet, Part, Parts, Redundancy, Relays,
     Report, STAMP_US, Sheet, claimed_sender,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    Header, Held, LONGEST_PART, Legacy, LinkKey, Need, Packet, Part, Parts, Redundancy, Relays,
+    Report, STAMP_US, claimed_sender,
+=======
+    Header, Held, LONGEST_PART, Legacy, LinkKey, Need, Packet, Part, Parts, Pledge, Redundancy,
+    Relays, Report, STAMP_US, claimed_sender,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 };
 pub use crate::protocol::presence::Presence;
 pub use crate::protocol::proof::Proof;
 pub use crate::protocol::roll::history::History;
-pub use crate::protocol::roll::verdict::{Evidence, Waiting};
+pub use crate::protocol::roll::prospect::{Prospect, prospects};
+pub use crate::protocol::roll::verdict::{Evidence, Fate, Waiting, count, fate, had, is_firm};
 pub use crate::protocol::roll::{Amendment, Digest, MOST_DROPS, Roll, Rules, SeatState};
-pub use crate::protocol::ruling::{Decision, Finisher, Height, Ruling, Tally, minority, quorum};
+pub use crate::protocol::ruling::{
+    Decision, Finisher, Height, Ruling, Strike, Tally, minority, quorum,
+};
 pub use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Sequel, Span, append};
 #[cfg(feature = "simulated")]
 pub use crate::protocol::signing::CheckedSignatures;

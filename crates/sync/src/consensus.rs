@@ -9,7 +9,7 @@ use crate::protocol::log::{Enacted, Entry, Log, Vote};
 use crate::protocol::message::Message;
 use crate::protocol::ruling::{Height, Ruling};
 use crate::protocol::signing::{Certificate, Signed};
-use crate::{Bytes, Frame, Hash, Life, PerSeat, Roster, Seat, Seats, Signature, Time};
+use crate::{Frame, Hash, Life, PerSeat, Roster, Seat, Seats, Signature, Time};
 use instance::Instance;
 use join_requests::JoinRequests;
 use standstill::Standstill;
@@ -33,7 +33,7 @@ pub struct Consensus {
     /// The seats that have reported since they knew that this process is admitted.
     informed: Seats,
     /// The earliest word that each seat has given since it knew that this process is admitted.
-    informed_words: PerSeat<Option<(Frame, Bytes<4>)>>,
+    informed_words: PerSeat<Option<Frame>>,
 }
 
 impl Consensus {
@@ -66,6 +66,10 @@ impl Consensus {
 
     pub fn halts(&self) -> &Halts<Signature> {
         &self.halts
+    }
+
+    pub fn handle_reach(&mut self, frame: Frame, is_unsigned: bool, now: Time) {
+        self.standstill.handle_reach(frame, is_unsigned, now);
     }
 
     pub fn standstill(&self) -> &Standstill {
@@ -107,7 +111,7 @@ impl Consensus {
                 return self.halts.handle_complaint((seat, body, signature), members, quorum);
             }
             Message::Naming(complaints) => self.halts.handle_naming(&complaints.body, now),
-            Message::Halt(halt) => self.halts.handle_halt(halt.seat, halt.body.after),
+            Message::Halt(halt) => self.halts.handle_halt(halt.seat, halt.body),
             Message::Vote(vote) => self.instance.handle_vote(vote, now),
             Message::Polka(polka) => self.instance.handle_polka(polka, now),
             // Other components keep the rest.
@@ -193,16 +197,16 @@ impl Consensus {
         is_news
     }
 
-    pub fn informed_word(&self, seat: Seat) -> Option<(Frame, Bytes<4>)> {
+    pub fn informed_word(&self, seat: Seat) -> Option<Frame> {
         self.informed_words[seat]
     }
 
     /// Takes a word of `seat`, which it gave with a log of that `height`.
-    pub fn handle_word(&mut self, seat: Seat, word: (Frame, Bytes<4>), height: Height) {
+    pub fn handle_word(&mut self, seat: Seat, word: Frame, height: Height) {
         if !self.may_halt()
             && self.log.lineup().admits(self.me, self.life)
             && height >= self.log.height_for_life_of(self.me)
-            && self.informed_words[seat].is_none_or(|earliest| word.0 <= earliest.0)
+            && self.informed_words[seat].is_none_or(|earliest| word <= earliest)
         {
             self.informed_words[seat] = Some(word);
         }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::base::divergence::first_difference;
 use crate::base::game::saved;
-use crate::{Config, Details, Frame, Game, Input, Seat, Seats};
+use crate::{Config, Details, Difference, Fields, Frame, Game, Input, Seat, Seats};
 
 /// The first frame at which two ways to the same state gave different ones.
 #[derive(Clone, PartialEq, Eq)]
@@ -17,6 +17,8 @@ pub struct Nondeterminism {
     pub expected: Vec<u8>,
     /// The saved state after the detour. Empty if [`Game::load`] refused.
     pub found: Vec<u8>,
+    /// The fields that differ, of those that the game [describes](Game::describe).
+    pub fields: Vec<Difference>,
 }
 
 /// Something that a session does to a game, and that must not change where it ends up.
@@ -47,7 +49,7 @@ pub fn check_determinism<G: Game>(
     let [mut straight, mut rolled, mut spare, mut reloaded] = [(); 4].map(|()| game.start());
     let (mut frame, seats) = (Frame::START, Seats::first(seats));
     let mut expected = Look::at(game, &straight, seats);
-    expected.compare(Look::at(game, &rolled, seats), frame, Detour::Start)?;
+    expected.compare(game, [&straight, &rolled], seats, (frame, Detour::Start))?;
     for _ in 0..frames {
         if expected.ranking.is_some() {
             break;
@@ -64,10 +66,10 @@ pub fn check_determinism<G: Game>(
         spare.clone_from(&rolled);
         game.step(&mut spare, frame, &inputs);
         std::mem::swap(&mut rolled, &mut spare);
-        expected.compare(Look::at(game, &rolled, seats), frame, Detour::Rollback)?;
+        expected.compare(game, [&straight, &rolled], seats, (frame, Detour::Rollback))?;
 
         game.step(&mut reloaded, frame, &inputs);
-        expected.compare(Look::at(game, &reloaded, seats), frame, Detour::Reload)?;
+        expected.compare(game, [&straight, &reloaded], seats, (frame, Detour::Reload))?;
     }
     Ok(frame)
 }
@@ -110,12 +112,25 @@ impl Look {
         Look { saved: saved(game, state), effects, ranking, finished, standings, details }
     }
 
-    fn compare(&self, found: Look, frame: Frame, detour: Detour) -> Result<(), Nondeterminism> {
-        if *self == found { Ok(()) } else { Err(self.differs(found.saved, frame, detour)) }
+    /// This is the look of the first of the `states`.
+    fn compare<G: Game>(
+        &self,
+        game: &G,
+        states: [&G::State; 2],
+        seats: Seats,
+        (frame, detour): (Frame, Detour),
+    ) -> Result<(), Nondeterminism> {
+        let look = Look::at(game, states[1], seats);
+        if *self == look {
+            return Ok(());
+        }
+        let [expected, found] = states.map(|state| Fields::of(game, state));
+        let fields = expected.differences(&found);
+        Err(Nondeterminism { fields, ..self.differs(look.saved, frame, detour) })
     }
 
     fn differs(&self, found: Vec<u8>, frame: Frame, detour: Detour) -> Nondeterminism {
-        Nondeterminism { frame, detour, expected: self.saved.clone(), found }
+        Nondeterminism { frame, detour, expected: self.saved.clone(), found, fields: Vec::new() }
     }
 }
 
@@ -127,6 +142,10 @@ impl fmt::Display for Nondeterminism {
             Detour::Reload => "saving and loading",
         };
         write!(f, "frame {} differs after {detour}", self.frame)?;
+        if let Some((first, rest)) = self.fields.split_first() {
+            write!(f, ": {first}")?;
+            return if rest.is_empty() { Ok(()) } else { write!(f, ", and {} more", rest.len()) };
+        }
         let Some(at) = first_difference(&self.expected, &self.found) else {
             return write!(
                 f,

@@ -2,7 +2,7 @@
 
 use crate::base::game::saved;
 use crate::simulation::Grid;
-use crate::{Abandonment, Ending, Frame, Game, Node, Roster, Seat, Setup, SetupError};
+use crate::{Abandonment, Ending, Frame, Game, Node, NotOverdue, Roster, Seat, Setup, SetupError};
 use crate::{Schedule, Simulation, Stats, Tick, Time};
 
 /// One peer's part in one race: a [`Node`] that talks and a [`Simulation`] that runs the game.
@@ -56,7 +56,9 @@ impl<G: Game> Session<G> {
         simulation.mistake().inspect(|mistake| panic!("{mistake}"));
         node.handle_feedback(simulation.poll_feedback());
         let wake = node.wake().map(|wake| simulation.wake(now).map_or(wake, |own| wake.or(own)));
-        Tick { show, status: simulation.status(), wake }
+        let wake =
+            wake.or_else(|| simulation.wake(now).filter(|_| simulation.is_racing_unranked()));
+        Tick { show, status: simulation.view().status, wake }
     }
 
     /// The frame to draw, and its state, once the race has begun.
@@ -69,6 +71,21 @@ impl<G: Game> Session<G> {
     pub fn leave(&mut self) {
         self.simulation.mute();
         self.node.leave();
+    }
+
+    /// Leaves, and lets the player drive on from the last settled state, with all in touch who do so too. The other seats have no inputs.
+    ///
+    /// Offer it once the [holdup](Node::holdup) is overdue, and say that it counts as quitting if the others raced on.
+    /// It is no result: nothing of it is signed or saved, and [`Game::settled`] is not called. Leaving stops it.
+    pub fn finish_unranked(&mut self) -> Result<(), NotOverdue> {
+        self.simulation.finish_unranked(self.seat(), self.node.holdup())?;
+        self.node.leave();
+        Ok(())
+    }
+
+    /// Whether the view is of an [unranked finish](Session::finish_unranked).
+    pub fn is_unranked(&self) -> bool {
+        self.simulation.is_unranked()
     }
 
     /// As [`Node::ending`].

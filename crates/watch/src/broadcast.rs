@@ -49,10 +49,10 @@ impl<C: Carrier> Broadcast<C> {
             return 0;
         }
         self.next_turn = node.insight().next_beat.max(now + BEAT / 4);
-        // Half, so that a vote or a relay in mid-beat doesn't wait long either.
+        // A third, so that a vote or a relay in mid-beat doesn't wait long either.
         // The stay begins when the uplink is free, and the node may linger long with nothing to spare.
         self.feeder.put_off_stay(now);
-        let allowance = node.spare_bytes(now) / 2;
+        let allowance = node.spare_bytes(now) / 3;
         let sent = self.take_turn(allowance, now);
         self.unspent = (self.unspent + allowance - sent).min(2 * MOST_SENT);
         sent

@@ -2,19 +2,18 @@
 
 use std::time::Duration;
 
-use skidline_sync::Time;
+use skidline_sync::{Debt, Time};
 
 /// Allows a burst, and after that one in each period.
 pub struct Allowance {
     burst: u32,
     period: Duration,
-    /// When all that it has allowed will have been paid for.
-    paid_at: Time,
+    debt: Debt,
 }
 
 impl Allowance {
     pub const fn new(burst: u32, period: Duration) -> Allowance {
-        Allowance { burst, period, paid_at: Time(0) }
+        Allowance { burst, period, debt: Debt::NONE }
     }
 
     pub fn take(&mut self, now: Time) -> bool {
@@ -23,10 +22,10 @@ impl Allowance {
 
     /// All of them or none.
     pub fn take_many(&mut self, count: u32, now: Time) -> bool {
-        let paid_at = self.paid_at.max(now) + self.period * count;
-        let is_allowed = paid_at - now <= self.period * self.burst;
+        let price = self.period * count;
+        let is_allowed = self.debt.left(now) + price <= self.period * self.burst;
         if is_allowed {
-            self.paid_at = paid_at;
+            self.debt.charge(price, now);
         }
         is_allowed
     }

@@ -5,6 +5,7 @@ mod connection;
 mod events;
 mod player;
 mod scout;
+mod timing;
 
 use std::cell::RefCell;
 use std::io;
@@ -16,14 +17,23 @@ use skidline_sync::SecretKey;
 use wasm_bindgen::JsCast;
 use web_sys::{BinaryType, Event, MessageEvent, WebSocket};
 
-use crate::Meeting;
+use crate::ice::host_and_port;
 use crate::letter::LONGEST_MESSAGE;
+<<<<<<< HEAD
 use crate::switchboard::{DIAL_TIMEOUT, Switchboard};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use crate::switchboard::Switchboard;
+=======
+use crate::servers::refusal;
+use crate::switchboard::Switchboard;
+use crate::{IceServer, Meeting};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 pub use clock::{now, refresh_time};
-use connection::Rtc;
+use connection::{Context, Rtc};
 use events::{Alarm, Listener};
 pub use player::{Player, StartError};
 use scout::Scout;
+pub use timing::time_to_answer;
 
 /// In a hidden tab timers come once a second or less, but messages still come at once.
 const NAP: Duration = Duration::from_millis(100);
@@ -64,8 +74,13 @@ impl Station {
                 let shared = shared.clone();
                 move || shared.upgrade().iter().for_each(method)
             };
+            let context = Context {
+                turn: Rc::new(call(Shared::turn)),
+                is_hidden: meeting.hide_address,
+                verdicts: Rc::default(),
+            };
             Shared {
-                board: RefCell::new(Board::new(Rc::new(call(Shared::turn)), key, meeting)),
+                board: RefCell::new(Board::new(context, key, meeting)),
                 url: meeting.socket_url(),
                 socket: RefCell::default(),
                 scout: Scout::new(&meeting.socket_url()),
@@ -106,7 +121,16 @@ impl Shared {
     }
 
     fn turn(self: &Rc<Self>) {
-        self.act(|board| board.tick(now()));
+        self.act(|board| {
+            for (url, error) in board.context.verdicts.take() {
+                let is_it =
+                    |it: &&IceServer| it.is_turn() && host_and_port(&it.url) == host_and_port(&url);
+                if let Some(server) = board.ice.usable.iter().find(is_it).cloned() {
+                    board.ice.note(&server, error.map(refusal));
+                }
+            }
+            board.tick(now())
+        });
         let bell = self.bell.borrow().clone().filter(|_| self.board.borrow().has_datagram(true));
         bell.inspect(|ring| ring());
     }

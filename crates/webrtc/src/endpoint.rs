@@ -7,7 +7,7 @@ use skidline_sync::{PublicKey, Roster, Seat, Seats, SecretKey};
 use crate::letter::Body;
 use crate::platform::Station;
 use crate::switchboard::Role;
-use crate::{Datagram, IceServer, Mail, Meeting, UnusableServer, now};
+use crate::{Datagram, IceServer, Mail, Meeting, Trouble, UnusableServer, now};
 
 /// Links to other keys, and letters to them through the introducer. Nothing here blocks.
 ///
@@ -35,7 +35,7 @@ impl Endpoint {
         self.0.peek(|board| board.key())
     }
 
-    /// Whether the introducer is there. Without it no letter goes, and no new link is made.
+    /// Whether the introducer is there. Without it no mail goes, and new links are made only by [doorsteps](Self::doorsteps).
     pub fn is_introduced(&self) -> bool {
         self.0.peek(|board| board.servers().is_some())
     }
@@ -43,6 +43,23 @@ impl Endpoint {
     /// The STUN and TURN servers that this end does without, to tell its player. They are known once it is introduced.
     pub fn unusable_servers(&self) -> Vec<UnusableServer> {
         self.0.peek(|board| board.ice.unusable.clone())
+    }
+
+    /// All that is wrong just now, to tell its player: those servers, a relay that throttles, and each key that it has no path to.
+    pub fn troubles(&self) -> Vec<Trouble> {
+        self.0.peek(|board| board.troubles(now()))
+    }
+
+    /// The way to `key`, while it [is linked](Self::is_linked).
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn path(&self, key: &PublicKey) -> Option<crate::Path> {
+        self.0.peek(|board| board.link(now(), key)?.path())
+    }
+
+    /// Save these whenever they change. A process that opens with them, and with the race's relays as its own
+    /// [servers](Meeting::ice_servers), gets back to the native seats even while the introducer is down.
+    pub fn doorsteps(&self) -> crate::Doorsteps {
+        self.0.peek(|board| board.courier.doorsteps.clone())
     }
 
     /// While the introducer is there, a number that changes whenever it is lost, however briefly. Mail may be lost with it.
@@ -61,6 +78,8 @@ impl Endpoint {
     }
 
     /// Keeps a link to `key`, dialling as often as it takes. The other end must want it too, or admit strangers.
+    ///
+    /// The link outlasts any race that uses it.
     pub fn connect(&self, key: PublicKey) {
         self.0.act(|board| board.connect(now(), key, Role::Wanted));
     }
@@ -80,26 +99,32 @@ impl Endpoint {
         self.0.peek(|board| board.admit_strangers(most));
     }
 
+    /// Between races, makes sure each second that the introducer is still there, even while every link works. A lobby needs that.
+    pub fn await_newcomers(&self, awaits: bool) {
+        self.0.peek(|board| board.awaits_newcomers = awaits);
+    }
+
     /// Whether there is a link to `key`, on which it has lately been heard.
     pub fn is_linked(&self, key: &PublicKey) -> bool {
         self.0.peek(|board| board.is_linked(now(), key))
     }
 
-    /// Sends up to [`MAX_DATAGRAM`](skidline_sync::MAX_DATAGRAM) bytes, once. With no link they are lost.
+    /// Sends up to [`MAX_DATAGRAM`](skidline_sync::MAX_DATAGRAM) bytes, once, on the encrypted data channel. With no link they are lost.
     pub fn send(&self, to: &PublicKey, datagram: &[u8]) {
         self.0.act(|board| board.send(now(), to, datagram));
     }
 
-    /// The next datagram from a key that no race is using.
+    /// The next datagram that a peer has [sent](Self::send). A race's own never come here.
     pub fn receive(&self) -> Option<Datagram> {
         self.0.peek(|board| board.poll_datagram(false))
     }
 }
 
-/// The links of one race, which are closed when it is dropped.
+/// The links of one race, which are closed when it is dropped unless the game wants them too.
 pub(crate) struct Claim {
     pub endpoint: Endpoint,
     pub roster: Roster,
+    seats: Seats,
 }
 
 impl Claim {
@@ -107,11 +132,13 @@ impl Claim {
         for key in seats.iter().filter_map(|seat| roster.key(seat)) {
             endpoint.0.act(|board| board.connect(now(), key, Role::Seat));
         }
-        Claim { endpoint: endpoint.clone(), roster: roster.clone() }
+        Claim { endpoint: endpoint.clone(), roster: roster.clone(), seats }
     }
 
     pub fn send(&self, to: Seat, datagram: &[u8]) {
-        self.roster.key(to).inspect(|key| self.endpoint.send(key, datagram));
+        if let Some(key) = self.roster.key(to) {
+            self.endpoint.0.act(|board| board.send_for_race(now(), &key, datagram));
+        }
     }
 
     pub fn receive(&self) -> Option<Datagram> {
@@ -121,7 +148,7 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        for key in self.roster.seats().iter().filter_map(|seat| self.roster.key(seat)) {
+        for key in self.seats.iter().filter_map(|seat| self.roster.key(seat)) {
             self.endpoint.0.act(|board| board.disconnect(&key, Role::Seat));
         }
     }

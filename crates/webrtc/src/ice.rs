@@ -8,14 +8,12 @@ use serde::{Deserialize, Serialize};
 
 /// Chromium refuses a longer one.
 const LONGEST_LOGIN: usize = 509;
-/// A browser gathers candidates from each, and gives up on a list that is much longer.
-const MOST_SERVERS: usize = 16;
 
 /// A STUN server, which tells a peer its public address, or a TURN server, which also relays.
 ///
-/// It parses from `stun:HOST:PORT` or `turn:USER:PASSWORD@HOST:PORT`. Browsers can also use `turns:`, `?transport=tcp`
-/// and IPv6, which native peers [can't](crate::Endpoint::unusable_servers).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// It parses from `stun:HOST:PORT` or `turn:USER:PASSWORD@HOST:PORT`. With `turns:` it is reached over TLS, and
+/// with `?transport=tcp` over TCP. A native peer goes that way only if the same host does not answer over UDP.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IceServer {
     /// As a browser takes it, with no credentials.
     pub url: String,
@@ -28,7 +26,7 @@ pub struct IceServer {
 /// Why a browser would refuse an [`IceServer`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub struct BadIceServer(&'static str);
+pub struct BadIceServer(pub(crate) &'static str);
 
 /// A server that was named, and that this end does without.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,26 +37,41 @@ pub struct UnusableServer {
     pub why: &'static str,
 }
 
-/// The servers that an endpoint has been given, sorted.
-#[derive(Default)]
-pub(crate) struct Servers {
-    given: Vec<IceServer>,
-    pub usable: Vec<IceServer>,
-    pub unusable: Vec<UnusableServer>,
+const USAGE: &str = "expected stun:HOST:PORT or turn:USER:PASSWORD@HOST:PORT";
+
+/// The parts of a server's address, unchecked.
+struct Url<'a> {
+    scheme: &'a str,
+    /// The host and any port.
+    address: &'a str,
+    host: &'a str,
+    port: &'a str,
+    query: Option<&'a str>,
 }
 
-const USAGE: &str = "expected stun:HOST:PORT or turn:USER:PASSWORD@HOST:PORT";
+impl Url<'_> {
+    fn of(url: &str) -> Url<'_> {
+        let (scheme, rest) = url.split_once(':').unwrap_or_default();
+        let (address, query) = rest.split_once('?').map_or((rest, None), |it| (it.0, Some(it.1)));
+        let (host, port) = match address.rsplit_once(':') {
+            Some((host, port)) if !address.ends_with(']') => (host, port),
+            _ => (address, if scheme == "turns" { "5349" } else { "3478" }),
+        };
+        Url { scheme, address, host, port, query }
+    }
+}
+
+/// What to look up for the server at `url`.
+pub(crate) fn host_and_port(url: &str) -> (&str, u16) {
+    let Url { host, port, .. } = Url::of(url);
+    (host.trim_matches(['[', ']']), port.parse().unwrap_or_default())
+}
 
 impl IceServer {
     /// Refuses what a browser would. Parsing does so, and so do an [`Endpoint`](crate::Endpoint) and an introducer that are given one.
     pub fn check(&self) -> Result<(), BadIceServer> {
-        let (scheme, rest) = self.url.split_once(':').unwrap_or_default();
-        let (address, query) = rest.split_once('?').map_or((rest, None), |it| (it.0, Some(it.1)));
-        let (is_turn, login) = (scheme.starts_with("turn"), [&self.username, &self.password]);
-        let (host, port) = match address.rsplit_once(':') {
-            Some((host, port)) if !address.ends_with(']') => (host, port),
-            _ => (address, "3478"),
-        };
+        let Url { scheme, address, host, port, query } = Url::of(&self.url);
+        let (is_turn, login) = (self.is_turn(), [&self.username, &self.password]);
         let is_name = |it: u8| it.is_ascii_alphanumeric() || b"-._".contains(&it);
         let is_host = match host.strip_prefix('[').and_then(|it| it.strip_suffix(']')) {
             Some(inside) => inside.parse::<Ipv6Addr>().is_ok(),
@@ -67,7 +80,7 @@ impl IceServer {
         let is_port = !port.starts_with('+') && port.parse::<u16>().is_ok_and(|it| it > 0);
         Err(BadIceServer(match () {
             () if !matches!(scheme, "stun" | "turn" | "turns") => USAGE,
-            () if rest.contains(',') => "name one server at a time, and no list",
+            () if self.url.contains(',') => "name one server at a time, and no list",
             () if !is_turn && query.is_some() => {
                 "browsers refuse a STUN address with `?`, so leave that part out"
             }
@@ -85,6 +98,15 @@ impl IceServer {
             () if login.iter().any(|it| it.len() > LONGEST_LOGIN) => "that login is too long",
             () => return Ok(()),
         }))
+    }
+
+    pub(crate) fn is_turn(&self) -> bool {
+        self.url.starts_with("turn")
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
+    pub(crate) fn is_over_tcp(&self) -> bool {
+        self.url.starts_with("turns:") || self.url.ends_with("?transport=tcp")
     }
 
     /// Fails with the first that a browser would refuse.
@@ -118,37 +140,5 @@ impl fmt::Display for UnusableServer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         // An introducer wrote it, and it may go to a terminal.
         write!(f, "can't use {}: {}", self.url.escape_debug(), self.why)
-    }
-}
-
-impl Servers {
-    /// `objection` is this platform's. A browser's costs a connection, so the same list is not sorted twice.
-    pub fn take(
-        &mut self,
-        given: Vec<IceServer>,
-        objection: fn(&IceServer) -> Option<&'static str>,
-    ) {
-        if given == self.given {
-            return;
-        }
-        *self = Servers::default();
-        for (at, server) in given.iter().enumerate().take(2 * MOST_SERVERS) {
-            let why = server.check().err().map(|it| it.0);
-            let why = why.or((at >= MOST_SERVERS).then_some("there are too many servers"));
-            match why.or_else(|| objection(server)) {
-                None => self.usable.push(server.clone()),
-                why => self.note(server, why),
-            }
-        }
-        self.given = given;
-    }
-
-    /// Takes note of why it can't be used just now, or that it can.
-    pub fn note(&mut self, server: &IceServer, why: Option<&'static str>) {
-        self.unusable.retain(|it| it.url != server.url);
-        if let Some(unusable) = why.map(|why| UnusableServer { url: server.url.clone(), why }) {
-            tracing::warn!(target: "skidline", "this seat {unusable}");
-            self.unusable.push(unusable);
-        }
     }
 }

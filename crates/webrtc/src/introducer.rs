@@ -8,19 +8,26 @@ use std::io;
 use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::Router;
 use axum::body::Bytes;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::extract::{ConnectInfo, Path, State};
+<<<<<<< HEAD
 use axum::http::StatusCode;
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, HeaderValue};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use axum::http::header::{CACHE_CONTROL, HeaderValue};
+=======
+use axum::http::header::{CACHE_CONTROL, HeaderValue};
+use axum::http::{Extensions, HeaderMap};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use skidline_sync::PublicKey;
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{interval, interval_at, sleep, timeout};
 use tower_http::services::ServeDir;
 
 use crate::letter::{Down, LONGEST_MESSAGE, Up, encode, hello_bytes, signed};
@@ -33,6 +40,8 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const LONGEST_ROOM: usize = 100;
 /// A peer's letters are read, and those for it sent, at this pace. So no crowd can keep a page busy with them.
 const PACE: Duration = Duration::from_millis(1);
+/// How long a login for a relay is good. A peer that stays gets the next at half time.
+const LOGIN: Duration = Duration::from_secs(3600);
 
 /// Introduces peers to one another. It keeps nothing, and holds no key.
 ///
@@ -42,12 +51,16 @@ const PACE: Duration = Duration::from_millis(1);
 pub struct Introducer {
     /// A folder to serve, such as a game's page. A file with a `.gz` beside it is sent compressed.
     pub page: Option<PathBuf>,
-    /// The servers that every peer is told of. Anyone who can reach the introducer learns their passwords.
+    /// The servers that every peer is told of. Anyone who can reach the introducer learns any fixed password.
     ///
     /// They let WebRTC through home routers; how many more players that connects was not measured. There are none by
     /// default, so that no third party is contacted unasked. Give some for races across the internet. See
     /// `journal/webrtc.md`, and `docs/browser.md` for which.
     pub ice_servers: Vec<IceServer>,
+    /// The secret of the TURN servers among those that have no login. Each peer gets [one that expires](IceServer::expiring) in an hour.
+    ///
+    /// All callers from one address share one quota at a relay. A proxy must call from a private address, and add `X-Forwarded-For` for that.
+    pub relay_secret: Option<String>,
     /// Stop once nobody has been in any room for this long.
     ///
     /// It lets a server outlive a crash of the host that started it, and yet not stay for ever; there is no gain to
@@ -57,7 +70,7 @@ pub struct Introducer {
 }
 
 struct Hall {
-    ice_servers: Vec<IceServer>,
+    settings: Introducer,
     rooms: Mutex<HashMap<String, Room>>,
 }
 
@@ -68,11 +81,19 @@ impl Introducer {
     ///
     /// It fails at once on a server that fails its [check](IceServer::check).
     pub fn serve(self, listener: TcpListener) -> io::Result<()> {
+<<<<<<< HEAD
         IceServer::check_all(&self.ice_servers)?;
         let hall = Arc::new(Hall { ice_servers: self.ice_servers, rooms: Mutex::default() });
         let mut routes = Router::new()
             .route("/meet/{room}", get(upgrade).head(sign_of_life))
             .with_state(hall.clone());
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        IceServer::check_all(&self.ice_servers)?;
+        let hall = Arc::new(Hall { ice_servers: self.ice_servers, rooms: Mutex::default() });
+        let mut routes = Router::new().route("/meet/{room}", get(upgrade)).with_state(hall.clone());
+=======
+        let (hall, mut routes) = Hall::open(self.clone())?;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         if let Some(folder) = self.page {
             let files = ServeDir::new(folder).precompressed_gzip();
             routes = routes.fallback_service(files).layer(map_response(revalidate));
@@ -86,6 +107,13 @@ impl Introducer {
                 () = hall.idle(self.until_idle.unwrap_or(Duration::MAX)) => Ok(()),
             }
         })
+    }
+
+    /// Only the rooms, at `/meet/{room}`, for an `axum` server of your own, which must then limit connections itself.
+    ///
+    /// Put each caller's [`IpAddr`] in its request's extensions, so that strangers' letters are shared out by address.
+    pub fn routes(self) -> io::Result<Router> {
+        Ok(Hall::open(self)?.1)
     }
 }
 
@@ -103,32 +131,75 @@ async fn sign_of_life() -> impl IntoResponse {
 async fn upgrade(
     State(hall): State<Arc<Hall>>,
     Path(room): Path<String>,
-    ConnectInfo(caller): ConnectInfo<Caller>,
+    about: Extensions,
+    headers: HeaderMap,
     request: WebSocketUpgrade,
 ) -> Response {
+    let caller = about.get::<ConnectInfo<Caller>>().map(|it| it.0.clone());
+    let address = caller.as_ref().map(|it| it.address).or(about.get().copied());
+    let address = address.unwrap_or(IpAddr::from([0; 4]));
+    let user = user_at(address, &headers);
     let request = request.max_message_size(LONGEST_MESSAGE).max_frame_size(LONGEST_MESSAGE);
     request.read_buffer_size(4096).on_upgrade(async move |mut socket| {
-        let Ok(Some(key)) = timeout(PATIENCE, hall.greet(&mut socket, &room)).await else { return };
-        caller.enter_room();
+        let Ok(Some(key)) = timeout(PATIENCE, hall.greet(&mut socket, &room, &user)).await else {
+            return;
+        };
+        caller.inspect(Caller::enter_room);
         let pigeonhole = Arc::new(Pigeonhole::new());
         // The newest socket of a key gets its letters: the player may have reloaded. The one before
         // is not hung up on, or it would dial again, and take the place back.
-        hall.rooms()
-            .entry(room.clone())
-            .or_default()
-            .insert(key, (caller.address, pigeonhole.clone()));
-        hall.attend(socket, &room, key, &pigeonhole).await;
+        hall.rooms().entry(room.clone()).or_default().insert(key, (address, pigeonhole.clone()));
+        hall.attend(socket, &room, key, &user, &pigeonhole).await;
         hall.see_out(&room, key, &pigeonhole);
     })
 }
 
+/// A caller's name at the relays, whose quotas go by it. It stands for the caller's network, since keys and calls cost nothing.
+///
+/// Behind a proxy that does not say who is calling it is random, or all players would share one quota.
+fn user_at(address: IpAddr, headers: &HeaderMap) -> String {
+    let forwarded = || {
+        let line = headers.get_all("x-forwarded-for").iter().next_back()?.to_str().ok()?;
+        line.rsplit(',').next()?.trim().parse().ok()
+    };
+    let is_near = match address {
+        IpAddr::V4(it) => it.is_private(),
+        IpAddr::V6(it) => it.is_unique_local(),
+    };
+    let is_a_proxy = is_near || address.is_loopback() || address.is_unspecified();
+    let caller = if is_a_proxy { forwarded() } else { Some(address) };
+    match caller.map(|it| it.to_canonical()) {
+        Some(IpAddr::V4(it)) => it.to_string(),
+        // A home is commonly given a /56.
+        Some(IpAddr::V6(it)) => format!("{:014x}", it.to_bits() >> 72),
+        None => random::<8>().to_string(),
+    }
+}
+
 impl Hall {
-    async fn greet(&self, socket: &mut WebSocket, room: &str) -> Option<PublicKey> {
+    fn open(settings: Introducer) -> io::Result<(Arc<Hall>, Router)> {
+        let hall = Arc::new(Hall { settings, rooms: Mutex::default() });
+        IceServer::check_all(&hall.servers("anyone"))?;
+        Ok((hall.clone(), Router::new().route("/meet/{room}", get(upgrade)).with_state(hall)))
+    }
+
+    fn servers(&self, user: &str) -> Vec<IceServer> {
+        let expires = UNIX_EPOCH.elapsed().unwrap_or_default() + LOGIN;
+        let admit = |it: &IceServer| match &self.settings.relay_secret {
+            Some(secret) if it.username.is_empty() => {
+                IceServer::expiring(&it.url, secret, user, expires.as_secs())
+            }
+            _ => it.clone(),
+        };
+        self.settings.ice_servers.iter().map(admit).collect()
+    }
+
+    async fn greet(&self, socket: &mut WebSocket, room: &str, user: &str) -> Option<PublicKey> {
         if room.len() > LONGEST_ROOM {
             return None;
         }
         let nonce = random();
-        let challenge = Down::Challenge { nonce, ice_servers: self.ice_servers.clone() };
+        let challenge = Down::Challenge { nonce, ice_servers: self.servers(user) };
         socket.send(Message::binary(encode(&challenge))).await.ok()?;
         let hello = postcard::from_bytes(&socket.recv().await?.ok()?.into_data()).ok()?;
         let Up::Hello { key, signature } = hello else { return None };
@@ -140,13 +211,16 @@ impl Hall {
         mut socket: WebSocket,
         room: &str,
         key: PublicKey,
+        user: &str,
         pigeonhole: &Pigeonhole,
     ) -> Option<()> {
         let (mut pings, mut heard) = (interval(PATIENCE), Instant::now());
+        let mut logins = interval_at((heard + LOGIN / 2).into(), LOGIN / 2);
         while heard.elapsed() < 3 * PATIENCE {
             let message = tokio::select! {
                 letter = pigeonhole.take() => Some(Message::Binary(letter)),
                 _ = pings.tick() => Some(Message::Ping(Bytes::new())),
+                _ = logins.tick() => Some(Message::binary(encode(&Down::Servers(self.servers(user))))),
                 message = socket.recv() => {
                     heard = Instant::now();
                     self.forward(room, key, pigeonhole, &message?.ok()?.into_data());

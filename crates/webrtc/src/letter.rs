@@ -20,9 +20,14 @@ pub type Nonce = Bytes<16>;
 /// From the introducer.
 #[derive(Serialize, Deserialize)]
 pub enum Down {
-    Challenge { nonce: Nonce, ice_servers: Vec<IceServer> },
+    Challenge {
+        nonce: Nonce,
+        ice_servers: Vec<IceServer>,
+    },
     Letter(Letter),
     Gone(PublicKey),
+    /// The challenge's servers again, with new logins.
+    Servers(Vec<IceServer>),
 }
 
 /// To the introducer.

@@ -1,8 +1,14 @@
 //! Where peers meet.
 
-use std::net::IpAddr;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+
+use skidline_sync::PublicKey;
 
 use crate::IceServer;
+
+/// Each seat's addresses at its relays, where a native one takes letters while the introducer is down.
+pub type Doorsteps = BTreeMap<PublicKey, Vec<SocketAddr>>;
 
 /// Where an [`Endpoint`](crate::Endpoint) looks for its peers.
 #[derive(Clone, Debug, Default)]
@@ -15,6 +21,15 @@ pub struct Meeting {
     pub ice_servers: Vec<IceServer>,
     /// The only address of this machine to use. With `None` all are. A browser chooses for itself.
     pub bind: Option<IpAddr>,
+    /// Keeps this machine's address from every peer, by sending only through relays. The introducer and the relays see it.
+    ///
+    /// If `ice_servers` has a TURN server, the introducer's are then left out. It is off since a relay adds to the
+    /// round trip and costs its owner. Turn it on for a player who races strangers. See `journal/ice.md`.
+    pub hide_address: bool,
+    /// A certificate to trust beside the web's usual roots, in DER form, for an introducer or a relay that takes TLS. A browser ignores it.
+    pub certificate: Option<Vec<u8>>,
+    /// What [`Endpoint::doorsteps`](crate::Endpoint::doorsteps) gave an earlier process of this seat.
+    pub doorsteps: Doorsteps,
 }
 
 impl Meeting {

@@ -1,11 +1,23 @@
-//! An endpoint outside a browser: `str0m`, on a thread that reads the sockets and talks to the introducer.
+//! An endpoint outside a browser: `str0m`, on a thread that keeps its timers and talks to the introducer.
+//!
+//! That thread also reads the sockets, but for the times that it has lent them to a [`Mesh`].
 
+mod bare;
+mod bundler;
 mod clock;
 mod connection;
 mod guard;
 mod mesh;
+<<<<<<< HEAD
 mod path;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+mod paths;
+mod relay;
+mod server;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 mod sockets;
+mod tunnel;
 
 use std::io;
 use std::net::SocketAddr;
@@ -14,28 +26,57 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use futures_util::{SinkExt, StreamExt};
-use skidline_sync::SecretKey;
+use rustls::ClientConfig;
+use skidline_sync::{PublicKey, SecretKey, Time};
 use tokio::net::{UdpSocket, lookup_host};
+<<<<<<< HEAD
 use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use tokio::sync::{Notify, oneshot};
+=======
+use tokio::sync::{Notify, oneshot, watch};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
-use tokio_tungstenite::connect_async_with_config;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::{Connector, connect_async_tls_with_config};
 
+<<<<<<< HEAD
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use crate::Meeting;
+=======
+use crate::Meeting;
+use crate::ice::host_and_port;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use crate::letter::LONGEST_MESSAGE;
+<<<<<<< HEAD
 use crate::switchboard::{DIAL_TIMEOUT, Switchboard};
 use crate::{IceServer, Meeting};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use crate::switchboard::Switchboard;
+=======
+use crate::switchboard::{Switchboard, doorsteps};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use connection::Str0m;
-pub use mesh::Mesh;
+pub use mesh::{Mesh, Source};
+use server::Socket;
 pub use skidline_net::now;
 use sockets::Sockets;
 
 /// The longest sleep. A timer that another thread has set in between is late by at most this.
 const NAP: Duration = Duration::from_millis(25);
+<<<<<<< HEAD
 /// A socket gets a rest after this many in a row.
 const MOST_FAILED_READS: usize = 64;
 const REST: Duration = Duration::from_millis(3);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+/// The same while a mesh has the sockets. It loses them if it does not read for this long, or a paused game would lose its links.
+const LEASE: Duration = Duration::from_millis(125);
+/// How soon a name that was not found is looked up again.
+const LOOK_UP: Duration = Duration::from_secs(2);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 const REDIAL: Duration = Duration::from_millis(500);
 const LOOK_UP_AGAIN: Duration = Duration::from_secs(2);
 /// The introducer pings three times in this.
@@ -82,23 +123,35 @@ struct Shared {
     bell: Mutex<Option<Box<dyn Fn() + Send>>>,
     posted: Notify,
     outbox: Mutex<Vec<Vec<u8>>>,
+    /// Until when a mesh would read the sockets, and whether it does.
+    lease: Mutex<Time>,
+    is_lent: watch::Sender<bool>,
+    /// Told when a message of the introducer's may have set a timer, and when it has named servers.
+    stirred: Notify,
+    named: Notify,
+    tls: Arc<ClientConfig>,
 }
 
 impl Station {
     pub fn open(key: SecretKey, meeting: &Meeting) -> io::Result<Station> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let sockets = Sockets::bind(meeting.bind)?;
-        let readers = sockets.readers()?;
+        let mut sockets = Sockets::bind(meeting.bind)?;
+        if meeting.hide_address {
+            sockets.hide();
+        }
         let shared = Arc::new(Shared {
             board: Mutex::new(Switchboard::new(sockets, key, meeting)),
             arrived: Condvar::new(),
             bell: Mutex::default(),
             posted: Notify::new(),
             outbox: Mutex::default(),
+            lease: Mutex::default(),
+            is_lent: watch::Sender::new(false),
+            stirred: Notify::new(),
+            named: Notify::new(),
+            tls: tunnel::tls(meeting.certificate.as_deref())?,
         });
-        for reader in readers {
-            runtime.spawn(read(shared.clone(), reader));
-        }
+        runtime.spawn(find_servers(shared.clone()));
         runtime.spawn(keep_time(shared.clone()));
         runtime.spawn(look_for_addresses(shared.clone()));
         runtime.spawn(stay_introduced(shared.clone(), meeting.socket_url()));
@@ -117,62 +170,125 @@ impl Station {
     pub fn act(&self, change: impl FnOnce(&mut Board)) {
         self.shared.act(change);
     }
-
-    fn wait_for_seat(&self, at_most: Duration) {
-        let board = lock(&self.shared.board);
-        drop(self.shared.arrived.wait_timeout_while(board, at_most, |it| !it.has_datagram(true)));
-    }
 }
 
 impl Shared {
     /// Makes a change, and sends whatever comes of it.
-    fn act(&self, change: impl FnOnce(&mut Board)) {
+    fn act<T>(&self, change: impl FnOnce(&mut Board) -> T) -> T {
         let mut board = lock(&self.board);
-        change(&mut board);
+        let outcome = change(&mut board);
         let (sockets, connections) = board.connections();
         connections.flat_map(Str0m::poll_transmits).for_each(|it| sockets.send(&it));
+        for (doorstep, letter) in std::mem::take(&mut board.courier.outbox) {
+            board.context.send_within_a_relay(doorstep, &letter);
+        }
         let letters = board.poll_outbox();
         if !letters.is_empty() {
             lock(&self.outbox).extend(letters);
             self.posted.notify_one();
         }
+        outcome
+    }
+
+    /// Asks for the sockets for a while, and says whether the caller has them now.
+    fn borrow_sockets(&self) -> bool {
+        *lock(&self.lease) = now() + LEASE;
+        *self.is_lent.borrow()
+    }
+
+    /// Says whether a datagram has come for the race.
+    fn wait_for_seat(&self, at_most: Duration) -> bool {
+        let board = lock(&self.board);
+        let waited = self.arrived.wait_timeout_while(board, at_most, |it| !it.has_any_for_race());
+        waited.is_ok_and(|(_, it)| !it.timed_out())
     }
 }
 
 impl Board {
     /// Takes what came to the socket at `local`.
-    pub fn handle_datagram(&mut self, source: SocketAddr, local: SocketAddr, bytes: &[u8]) {
+    pub fn handle_datagram(
+        &mut self,
+        at: Time,
+        source: SocketAddr,
+        local: SocketAddr,
+        bytes: &[u8],
+    ) {
         let (sockets, mut connections) = self.connections();
-        // Anyone can send one, and one task reads for all links. So a parser's panic costs one datagram.
-        let _ = catch_unwind(AssertUnwindSafe(|| {
-            sockets.unwrap(source, local, bytes, |source, destination, bytes| {
-                // A peer that dials again does so from the address of its dead link, so both must see it.
-                connections.by_ref().for_each(|it| it.handle_datagram(source, destination, bytes));
-            })
+        let mut letter = None;
+        // Anyone can send one, and one thread reads for all links. So a parser's panic costs one datagram.
+        let is_for_a_connection = catch_unwind(AssertUnwindSafe(|| {
+            let Some((ends, bytes)) = sockets.unwrap((local, source), bytes) else { return false };
+            if bare::is_bare(&bytes) {
+                sockets.inbox.push(ends.1, at, bytes.into());
+                return false;
+            }
+            if doorsteps::is_letter(&bytes) {
+                let is_relayed = ends.0 != local;
+                letter = is_relayed.then_some(bytes);
+                return is_relayed;
+            }
+            // A peer that dials again does so from the address of its dead link, so both must see it.
+            connections.by_ref().for_each(|it| it.handle_datagram(at, ends, &bytes));
+            true
         }));
         drop(connections);
-        self.tick(clock::now());
+        letter.inspect(|it| self.handle_doorstep(clock::now(), it));
+        if is_for_a_connection.unwrap_or(true) {
+            self.tick(clock::now());
+        }
+    }
+
+    /// The race has accepted a bare datagram from `key`. Only that counts as hearing it, or junk could keep a dead link.
+    pub fn handle_accepted(&mut self, now: Time, key: &PublicKey, is_deaf: bool) {
+        if let Some(connection) = self.hear(now, key, !is_deaf) {
+            connection.handle_accepted(now, is_deaf);
+        }
     }
 
     /// Does what is due, and gives when to call again, which is `latest` at the latest.
     pub fn handle_time(&mut self, latest: Instant) -> Instant {
-        if self.is_dialling() {
-            self.context.renew();
-        }
+        let is_urgent = self.is_dialling() || self.connections().1.any(|it| it.is_lost());
         let (sockets, connections) = self.connections();
+        sockets.renew(is_urgent);
         sockets.tick();
         let wakes = connections.filter_map(|it| it.tick(sockets.candidates()));
         let wake = wakes.fold(latest, Instant::min);
+        self.context.report(&mut self.ice);
         self.tick(clock::now());
         wake
     }
+
+    fn has_any_for_race(&self) -> bool {
+        !self.context.inbox.is_empty() || self.has_datagram(true)
+    }
 }
 
+<<<<<<< HEAD
 async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()> {
     let (local, socket) = (socket.local_addr()?, UdpSocket::from_std(socket)?);
     let (mut buffer, mut failed_reads) = ([0; 2048], 0);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()> {
+    let (local, socket) = (socket.local_addr()?, UdpSocket::from_std(socket)?);
+    let mut buffer = [0; 2048];
+=======
+async fn read(shared: Arc<Shared>, socket: Socket) {
+    let mut is_lent = shared.is_lent.subscribe();
+    while is_lent.wait_for(|it| !it).await.is_ok() {
+        tokio::select! {
+            _ = async { is_lent.wait_for(|it| *it).await.is_ok() } => {}
+            _out_of_descriptors = read_on(&shared, &socket) => sleep(NAP).await,
+        }
+    }
+}
+
+/// The runtime knows the socket only while this runs. It would wake for each datagram, even with nobody waiting.
+async fn read_on(shared: &Shared, (local, socket): &Socket) -> io::Result<()> {
+    let (socket, mut buffer) = (UdpSocket::from_std(socket.try_clone()?)?, [0; 2048]);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     loop {
         // Windows reports here that an earlier datagram found no port.
+<<<<<<< HEAD
         let Ok((length, source)) = socket.recv_from(&mut buffer).await else {
             failed_reads = (failed_reads + 1) % MOST_FAILED_READS;
             if failed_reads == 0 {
@@ -185,6 +301,18 @@ async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()
         shared.act(|board| {
             board.handle_datagram(source, local, &buffer[..length]);
             is_for_the_race = board.has_datagram(true);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        let Ok((length, source)) = socket.recv_from(&mut buffer).await else { continue };
+        let mut is_for_the_race = false;
+        shared.act(|board| {
+            board.handle_datagram(source, local, &buffer[..length]);
+            is_for_the_race = board.has_datagram(true);
+=======
+        let Ok((length, source)) = socket.recv_from(&mut buffer).await else { continue };
+        let is_for_the_race = shared.act(|board| {
+            board.handle_datagram(now(), source, *local, &buffer[..length]);
+            board.has_any_for_race()
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         });
         if is_for_the_race {
             shared.arrived.notify_one();
@@ -194,10 +322,24 @@ async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()
 }
 
 async fn keep_time(shared: Arc<Shared>) {
+    let mut readers = 0;
     loop {
-        let mut wake = Instant::now() + NAP;
-        shared.act(|board| wake = board.handle_time(wake));
-        tokio::time::sleep_until(wake.into()).await;
+        let is_asked_for = now() < *lock(&shared.lease) && lock(&shared.bell).is_none();
+        let wake = shared.act(|board| {
+            let wake = board.handle_time(Instant::now() + NAP);
+            for socket in board.context.since(readers) {
+                tokio::spawn(read(shared.clone(), socket.clone()));
+                readers += 1;
+            }
+            for digger in board.context.diggers.drain(..) {
+                tokio::spawn(digger.run(shared.tls.clone()));
+            }
+            // A handshake would take a beat for each of its steps.
+            let is_lent = is_asked_for && !board.is_opening();
+            shared.is_lent.send_if_modified(|it| std::mem::replace(it, is_lent) != is_lent);
+            if is_lent { Instant::now() + LEASE } else { wake }
+        });
+        let _is_due = tokio::time::timeout_at(wake.into(), shared.stirred.notified()).await;
     }
 }
 
@@ -216,9 +358,6 @@ fn bind_new(shared: &Arc<Shared>) {
 }
 
 async fn stay_introduced(shared: Arc<Shared>, url: String) {
-    // Deprecated only for lacking post-quantum ciphers. Nothing secret passes here.
-    #[allow(deprecated)]
-    let _unless_the_game_chose = rustls::crypto::ring::default_provider().install_default();
     loop {
         if let Err(error) = converse(&shared, &url).await {
             tracing::debug!(target: "skidline", %error, "the introducer is not there");
@@ -232,12 +371,27 @@ async fn stay_introduced(shared: Arc<Shared>, url: String) {
 async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::error::Error>> {
     let longest = Some(LONGEST_MESSAGE);
     let config = WebSocketConfig::default().max_message_size(longest).max_frame_size(longest);
-    let dial = connect_async_with_config(url, Some(config), true);
+    let dial = connect_async_tls_with_config(
+        url,
+        Some(config),
+        true,
+        Some(Connector::Rustls(shared.tls.clone())),
+    );
     let (mut socket, _) = timeout(DIAL_TIMEOUT, dial).await??;
     lock(&shared.board).context.introduced_at = Some(socket.get_ref().get_ref().local_addr()?.ip());
     // The last connection may have been lost because this machine has moved to another network.
+<<<<<<< HEAD
     bind_new(shared);
     let (mut heard, mut is_first, mut lookups) = (Instant::now(), true, JoinSet::new());
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    for reader in lock(&shared.board).context.bind_new().unwrap_or_default() {
+        tokio::spawn(read(shared.clone(), reader));
+    }
+    let (mut heard, mut is_first) = (Instant::now(), true);
+=======
+    lock(&shared.board).context.renew(true);
+    let (mut heard, mut is_first) = (Instant::now(), true);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let mut looks = interval(REDIAL / 2);
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -246,14 +400,26 @@ async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::er
                 heard = Instant::now();
                 let Message::Binary(message) = message.ok_or("it hung up")?? else { continue };
                 shared.act(|board| {
+                    let before = board.ice.usable.clone();
                     board.handle_message(now(), &message);
                     board.tick(now());
+                    if std::mem::take(&mut is_first) || before != board.ice.usable {
+                        shared.named.notify_one();
+                    }
                 });
+<<<<<<< HEAD
                 if std::mem::take(&mut is_first) {
                     for server in lock(&shared.board).servers().unwrap_or_default() {
                         lookups.spawn(find_server(shared.clone(), server.clone()));
                     }
                 }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+                if std::mem::take(&mut is_first) {
+                    tokio::spawn(find_servers(shared.clone()));
+                }
+=======
+                shared.stirred.notify_one();
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             }
             () = shared.posted.notified() => {
                 let letters = std::mem::take(&mut *lock(&shared.outbox));
@@ -269,6 +435,7 @@ async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::er
     }
 }
 
+<<<<<<< HEAD
 /// Looks its name up until that succeeds.
 async fn find_server(shared: Arc<Shared>, server: IceServer) {
     let Some(host) = sockets::host_of(&server) else { return };
@@ -277,11 +444,39 @@ async fn find_server(shared: Arc<Shared>, server: IceServer) {
         shared.act(|board| {
             board.ice.note(&server, found.is_none().then_some("no IPv4 address was found for it"));
             found.inspect(|&address| board.context.add_server(address, &server));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+async fn find_servers(shared: Arc<Shared>) {
+    let servers = lock(&shared.board).servers().unwrap_or_default().to_vec();
+    for server in servers {
+        let Some(host) = sockets::host_of(&server) else { continue };
+        let found = lookup_host(host).await.ok().and_then(|mut all| all.find(|it| it.is_ipv4()));
+        shared.act(|board| {
+            board.ice.note(&server, found.is_none().then_some("no IPv4 address was found for it"));
+            found.inspect(|&address| board.context.add_server(address, &server));
+=======
+async fn find_servers(shared: Arc<Shared>) {
+    loop {
+        let servers = lock(&shared.board).ice.usable.clone();
+        lock(&shared.board).context.keep_servers(&servers);
+        let lookups = servers.iter().map(|server| async {
+            let found = lookup_host(host_and_port(&server.url)).await.map(Vec::from_iter);
+            let is_found = found.is_ok();
+            shared.act(|board| board.context.add_server(found.unwrap_or_default(), server));
+            is_found
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         });
+<<<<<<< HEAD
         if found.is_some() {
             return;
         }
         sleep(LOOK_UP_AGAIN).await;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+        let is_any_missing = futures_util::future::join_all(lookups).await.contains(&false);
+        let _is_due =
+            timeout(if is_any_missing { LOOK_UP } else { Duration::MAX }, shared.named.notified())
+                .await;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 }
 

@@ -3,6 +3,8 @@
 //! Either end may dial. If both do at once, the lower key's offer wins. A new connection replaces a
 //! peer's link only once it is open, so no letter, old or new, can cut a link that works.
 
+#[cfg_attr(target_arch = "wasm32", allow(dead_code))]
+pub mod doorsteps;
 mod sdp;
 mod stopgap;
 
@@ -12,10 +14,17 @@ use std::time::Duration;
 use skidline_sync::{Bytes, MAX_DATAGRAM, PublicKey, SecretKey, Time};
 
 use crate::allowance::Allowance;
-use crate::ice::Servers;
 use crate::letter::{Body, Description, Down, Letter, Up, encode, hello_bytes};
+<<<<<<< HEAD
 use crate::{IceServer, Meeting, random};
 use stopgap::Stopgap;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use crate::{IceServer, Meeting, random};
+=======
+use crate::servers::Servers;
+use crate::{IceServer, Meeting, NoPath, Trouble, random};
+use doorsteps::Courier;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// How long a call to the introducer may take. A fresh one is quicker than TCP's ever longer waits.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,6 +36,8 @@ const OPENING: Duration = Duration::from_secs(5);
 const KEEP_ALIVE: Duration = Duration::from_millis(400);
 /// After this much silence a link is dialled anew, and kept meanwhile.
 const SILENCE: Duration = Duration::from_secs(2);
+/// After this much the player is told, as after `skidline-net`'s `PATH_PATIENCE`.
+const NO_PATH: Duration = Duration::from_secs(7);
 /// After this much, a stranger's place is free again.
 const STRANGERS_SILENCE: Duration = Duration::from_secs(10);
 /// Datagrams for each peer apart, so that a flood loses only its own. Also letters, of all peers together.
@@ -37,6 +48,10 @@ const LETTERS: Allowance = Allowance::new(100, Duration::from_millis(20));
 /// A connection is dear, and a page may have only a few hundred before they are collected. A peer can ask for
 /// one by an offer, or by breaking the last. It has this for each way.
 const CONNECTIONS: Allowance = Allowance::new(4, Duration::from_secs(2));
+/// The first byte of a message on a data channel, which says whose it is.
+const FOR_THE_GAME: u8 = 0;
+const FOR_THE_RACE: u8 = 1;
+pub const LONGEST_ON_A_CHANNEL: usize = 1 + MAX_DATAGRAM;
 
 /// A datagram as it came in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +77,8 @@ pub enum Mail {
 pub trait Connection: Sized {
     /// What all the connections of an endpoint are made from.
     type Context;
+    /// Whether its endpoint can send a datagram through a relay by itself, as a browser can't.
+    const HAS_DOORSTEPS: bool = false;
 
     /// Why no connection of this kind can use a server that is well formed.
     fn objection(_: &IceServer) -> Option<&'static str> {
@@ -76,6 +93,10 @@ pub trait Connection: Sized {
     fn is_open(&self) -> bool;
     /// Sends a datagram, or with `None` a keep-alive.
     fn send(&mut self, datagram: Option<&[u8]>);
+    /// Sends a datagram that a session has encrypted beside the channel, if both ends can do that.
+    fn send_bare(&mut self, _now: Time, _datagram: &[u8]) -> bool {
+        false
+    }
     fn poll_message(&mut self) -> Option<(Time, Option<Vec<u8>>)>;
 }
 
@@ -84,6 +105,7 @@ pub struct Switchboard<C: Connection> {
     key: SecretKey,
     room: String,
     own_servers: Vec<IceServer>,
+    is_hidden: bool,
     /// Those and the introducer's.
     pub(crate) ice: Servers,
     is_introduced: bool,
@@ -93,11 +115,13 @@ pub struct Switchboard<C: Connection> {
     introducer: (Time, Option<Time>),
     peers: BTreeMap<PublicKey, Peer<C>>,
     most_strangers: usize,
+    pub(crate) awaits_newcomers: bool,
     outsiders_letters: Allowance,
     /// The key that [`poll_datagram`](Self::poll_datagram) last took from, for each kind of reader.
     turns: [Option<PublicKey>; 2],
     outbox: Vec<Vec<u8>>,
     mail: VecDeque<Mail>,
+    pub(crate) courier: Courier,
 }
 
 /// Why a key has a link.
@@ -112,12 +136,17 @@ pub enum Role {
 }
 
 struct Peer<C> {
-    role: Role,
+    /// Whether the game has asked for it, and how many races have. The last may still be closing when the next begins.
+    is_wanted: bool,
+    races: usize,
     /// Its link is kept however silent it is, since there may be no introducer to make another.
     was_released: bool,
-    link: Option<(Bytes<8>, C)>,
+    link: Option<Attempt<C>>,
     attempt: Option<Attempt<C>>,
-    inbox: VecDeque<(Time, Vec<u8>)>,
+    /// Why the last attempt that it answered came to nothing, and when.
+    failure: Option<(NoPath, Time)>,
+    /// For the game, and for the race.
+    inboxes: [VecDeque<(Time, Vec<u8>)>; 2],
     heard: Time,
     sent: Time,
     letters: Allowance,
@@ -126,6 +155,7 @@ struct Peer<C> {
     stopgap: Stopgap,
 }
 
+/// A connection, which is a link once it has opened.
 struct Attempt<C> {
     id: Bytes<8>,
     connection: C,
@@ -140,22 +170,27 @@ struct Attempt<C> {
 
 impl<C: Connection> Switchboard<C> {
     pub fn new(context: C::Context, key: SecretKey, meeting: &Meeting) -> Self {
-        Switchboard {
+        let mut board = Switchboard {
             context,
             key,
             room: meeting.room.clone(),
             own_servers: meeting.ice_servers.clone(),
+            is_hidden: meeting.hide_address,
             ice: Servers::default(),
             is_introduced: false,
             losses: 0,
             introducer: Default::default(),
             peers: BTreeMap::new(),
             most_strangers: 0,
+            awaits_newcomers: false,
             outsiders_letters: LETTERS,
             turns: [None; 2],
             outbox: Vec::new(),
             mail: VecDeque::new(),
-        }
+            courier: Courier::new(meeting.doorsteps.clone()),
+        };
+        board.take_servers(&[]);
+        board
     }
 
     pub fn key(&self) -> PublicKey {
@@ -173,19 +208,28 @@ impl<C: Connection> Switchboard<C> {
 
     pub fn connect(&mut self, now: Time, key: PublicKey, role: Role) {
         if key != self.key() {
-            let peer = self.peers.entry(key).or_insert_with(|| Peer::new(now, role));
-            peer.role = peer.role.max(role);
+            let peer = self.peers.entry(key).or_insert_with(|| Peer::new(now));
+            peer.is_wanted |= role == Role::Wanted;
+            peer.races += usize::from(role == Role::Seat);
         }
     }
 
-    /// Closes the link, unless it is there for a weightier reason than `role`.
+    /// Takes back a [`connect`](Self::connect), and closes the link if no other reason for it is left.
     pub fn disconnect(&mut self, key: &PublicKey, role: Role) {
-        self.peers.retain(|its, peer| its != key || peer.role > role);
+        let Some(peer) = self.peers.get_mut(key) else { return };
+        peer.is_wanted &= role != Role::Wanted;
+        peer.races = peer.races.saturating_sub(usize::from(role == Role::Seat));
+        match peer.role() {
+            Role::Stranger => _ = (self.peers.remove(key), self.courier.doorsteps.remove(key)),
+            Role::Wanted => peer.inboxes[usize::from(FOR_THE_RACE)].clear(),
+            Role::Seat => {}
+        }
     }
 
     pub fn release(&mut self, key: &PublicKey) {
-        if let Some(peer) = self.peers.get_mut(key).filter(|it| it.role == Role::Wanted) {
-            (peer.role, peer.attempt, peer.was_released) = (Role::Stranger, None, true);
+        if let Some(peer) = self.peers.get_mut(key).filter(|it| it.is_wanted) {
+            (peer.is_wanted, peer.was_released) = (false, true);
+            peer.attempt.take_if(|_| peer.races == 0);
         }
     }
 
@@ -198,16 +242,64 @@ impl<C: Connection> Switchboard<C> {
     }
 
     pub fn send(&mut self, now: Time, to: &PublicKey, datagram: &[u8]) {
+<<<<<<< HEAD
         let Some(peer) = self.peers.get_mut(to) else { return };
         peer.send(now, Some(datagram));
         let is_opening = peer.attempt.as_ref().is_some_and(|it| it.agreed.is_some());
         if peer.role == Role::Seat && is_opening && !peer.is_linked(now) && peer.stopgap.take(now) {
             self.post(*to, Body::Datagram(datagram.into()));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        if let Some(peer) = self.peers.get_mut(to) {
+            peer.send(now, Some(datagram));
+=======
+        if let Some(peer) = self.peers.get_mut(to) {
+            peer.send(now, Some(&[&[FOR_THE_GAME], datagram].concat()));
+        }
+    }
+
+    /// Only for what a session has encrypted.
+    pub fn send_for_race(&mut self, now: Time, to: &PublicKey, datagram: &[u8]) {
+        if let Some(peer) = self.peers.get_mut(to)
+            && peer.link.as_mut().is_some_and(|it| !it.connection.send_bare(now, datagram))
+        {
+            peer.send(now, Some(&[&[FOR_THE_RACE], datagram].concat()));
+        }
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn link(&self, now: Time, key: &PublicKey) -> Option<&C> {
+        Some(&self.peers.get(key).filter(|it| it.is_linked(now))?.link.as_ref()?.connection)
+    }
+
+    /// `key` has been heard beside the channel. If it `hears` this end that way too, it needs no keep-alive.
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn hear(&mut self, now: Time, key: &PublicKey, hears: bool) -> Option<&mut C> {
+        let peer = self.peers.get_mut(key)?;
+        (peer.heard, peer.sent) = (now, if hears { now } else { peer.sent });
+        Some(&mut peer.link.as_mut()?.connection)
+    }
+
+    pub fn troubles(&self, now: Time) -> Vec<Trouble> {
+        let wanted = self.peers.iter().filter(|(_, it)| it.role() > Role::Stranger);
+        let silent = wanted.filter(|(_, it)| now - it.heard > NO_PATH);
+        let silent = silent.map(|(key, _)| Trouble::NoPath(*key, self.why_no_path(key)));
+        self.ice.troubles().chain(silent).collect()
+    }
+
+    pub fn why_no_path(&self, key: &PublicKey) -> NoPath {
+        let failure = self.peers.get(key).and_then(|it| it.failure);
+        if self.is_introduced {
+            failure.map_or(NoPath::Absent, |it| it.0)
+        } else {
+            NoPath::NoIntroducer
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
     }
 
     pub fn post(&mut self, to: PublicKey, body: Body) {
-        if self.is_introduced && self.outbox.len() < MOST_WAITING {
+        if !self.is_introduced {
+            self.leave_at_doorsteps(to, body);
+        } else if self.outbox.len() < MOST_WAITING {
             self.outbox.push(encode(&Up::Letter(Letter::sign(&self.key, &self.room, to, body))));
         }
     }
@@ -219,9 +311,10 @@ impl<C: Connection> Switchboard<C> {
             Ok(Down::Challenge { nonce, ice_servers }) => {
                 let signature = self.key.sign(&hello_bytes(&self.room, &nonce));
                 self.outbox = vec![encode(&Up::Hello { key: self.key(), signature })];
-                self.ice.take([&self.own_servers[..], &ice_servers].concat(), C::objection);
+                self.take_servers(&ice_servers);
                 self.is_introduced = true;
             }
+            Ok(Down::Servers(ice_servers)) => self.take_servers(&ice_servers),
             Ok(Down::Letter(letter)) if letter.from == self.key() => {}
             Ok(Down::Letter(letter)) if !self.may_write(now, &letter.from) => {}
             Ok(Down::Letter(letter)) => match (letter.from, letter.open(&self.room, &self.key())) {
@@ -244,13 +337,14 @@ impl<C: Connection> Switchboard<C> {
     /// Whether it is needed and does not answer, and so should be dialled anew. A socket says nothing when its address is gone.
     pub fn is_introducer_mute(&self, now: Time) -> bool {
         // A lobby has more time, and drops a guest whose socket closes.
-        let patience = if self.wants_no_link() { 2 * SILENCE } else { SILENCE };
+        let patience = if self.is_in_a_lobby() { 2 * SILENCE } else { SILENCE };
         self.introducer.1.is_some_and(|asked| now - asked > patience)
     }
 
-    /// As in a lobby. Nobody can then reach it but through the introducer.
-    fn wants_no_link(&self) -> bool {
-        self.peers.values().all(|it| it.role == Role::Stranger)
+    /// Those whom it waits for can then reach it only through the introducer.
+    fn is_in_a_lobby(&self) -> bool {
+        let most = if self.awaits_newcomers { Role::Wanted } else { Role::Stranger };
+        self.peers.values().all(|it| it.role() <= most)
     }
 
     /// Takes in what the connections have for it, and dials or gives up where that is due.
@@ -258,10 +352,10 @@ impl<C: Connection> Switchboard<C> {
         let mut letters = Vec::new();
         for (&key, peer) in &mut self.peers {
             peer.tick(now);
-            if !self.is_introduced {
+            if !self.is_introduced && !self.courier.doorsteps.contains_key(&key) {
                 continue;
             }
-            if peer.role > Role::Stranger
+            if peer.role() > Role::Stranger
                 && peer.attempt.is_none()
                 && !peer.is_linked(now)
                 && peer.offers.take(now)
@@ -270,9 +364,10 @@ impl<C: Connection> Switchboard<C> {
                 peer.attempt = connection.map(|it| Attempt::new(random(), it, None));
             }
             letters.extend(peer.attempt.as_mut().and_then(|it| Some((key, it.poll_letter(now)?))));
+            letters.extend(peer.link.as_mut().and_then(|it| Some((key, it.poll_news(now)?))));
         }
-        let is_needed = self.wants_no_link()
-            || self.peers.values().any(|it| it.role > Role::Stranger && !it.is_linked(now));
+        let is_needed = self.is_in_a_lobby()
+            || self.peers.values().any(|it| it.role() > Role::Stranger && !it.is_linked(now));
         let (heard, asked) = &mut self.introducer;
         if is_needed && self.is_introduced && asked.is_none() && now - *heard > REPEAT {
             *asked = Some(now);
@@ -282,13 +377,17 @@ impl<C: Connection> Switchboard<C> {
         self.peers.retain(|_, it| it.is_kept(now));
     }
 
-    /// The next datagram of a seat, or else of anyone else. The peers take turns.
+    /// The next datagram for the race, or else for the game. The peers take turns.
     pub fn poll_datagram(&mut self, of_seat: bool) -> Option<Datagram> {
         let turn = &mut self.turns[usize::from(of_seat)];
         let waiting = self.peers.iter_mut().filter(|(_, peer)| peer.has_datagram(of_seat));
         let (&from, peer) = waiting.min_by_key(|(key, _)| Some(**key) <= *turn)?;
         *turn = Some(from);
-        peer.inbox.pop_front().map(|(at, bytes)| Datagram { from, bytes, at })
+        peer.inboxes[usize::from(of_seat)].pop_front().map(|(at, bytes)| Datagram {
+            from,
+            bytes,
+            at,
+        })
     }
 
     pub fn has_datagram(&self, of_seat: bool) -> bool {
@@ -310,13 +409,25 @@ impl<C: Connection> Switchboard<C> {
         self.peers.values().any(|peer| peer.attempt.is_some())
     }
 
+    /// Whether both ends know of any such connection, so that its handshake is under way.
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn is_opening(&self) -> bool {
+        self.peers.values().any(|peer| peer.attempt.as_ref().is_some_and(|it| it.agreed.is_some()))
+    }
+
     #[cfg(not(target_arch = "wasm32"))]
     pub fn connections(&mut self) -> (&mut C::Context, impl Iterator<Item = &mut C>) {
         let connections = self.peers.values_mut().flat_map(|Peer { link, attempt, .. }| {
-            let link = link.iter_mut().map(|(_, connection)| connection);
-            link.chain(attempt.iter_mut().map(|it| &mut it.connection))
+            link.iter_mut().chain(attempt).map(|it| &mut it.connection)
         });
         (&mut self.context, connections)
+    }
+
+    fn take_servers(&mut self, introducers: &[IceServer]) {
+        // Whoever names a server learns the address of all who ask it.
+        let is_wary = self.is_hidden && self.own_servers.iter().any(IceServer::is_turn);
+        let introducers = if is_wary { &[] } else { introducers };
+        self.ice.take([&self.own_servers, introducers].concat(), C::objection);
     }
 
     fn may_write(&mut self, now: Time, from: &PublicKey) -> bool {
@@ -339,49 +450,61 @@ impl<C: Connection> Switchboard<C> {
 
     fn handle_offer(&mut self, now: Time, from: PublicKey, offer: Description) {
         let Some(plain) = sdp::without_candidates(&offer.sdp) else { return };
-        let strangers = self.peers.values().filter(|peer| peer.role == Role::Stranger);
+        let strangers = self.peers.values().filter(|peer| peer.role() == Role::Stranger);
         if strangers.count() < self.most_strangers {
             self.connect(now, from, Role::Stranger);
         }
         let is_lower = self.key() < from;
-        let Some(peer) = self.peers.get_mut(&from).filter(|_| self.is_introduced) else { return };
+        self.learn_doorsteps(from, &offer.sdp);
+        let can_answer = self.is_introduced || self.courier.doorsteps.contains_key(&from);
+        let Some(peer) = self.peers.get_mut(&from).filter(|_| can_answer) else { return };
+        let role = peer.role();
+        if let Some(link) = peer.link.as_mut().filter(|it| it.id == offer.attempt) {
+            return link.take_candidates(&offer.sdp, role);
+        }
         match &mut peer.attempt {
-            _ if peer.link.as_ref().is_some_and(|(id, _)| *id == offer.attempt) => return,
             Some(known) if known.id == offer.attempt => {}
             // It is in the room now, which it may not have been when this offer was last sent.
             Some(own) if own.agreed.is_none() && is_lower => return own.told = None,
+            // Its answer may have overtaken an offer that it has given up. One that it still means will come again.
+            Some(own)
+                if own.is_offer && is_lower && own.agreed.is_some_and(|at| now - at < REPEAT) =>
+            {
+                return;
+            }
             _ if !peer.answers.take(now) => return,
             other => {
                 let connection = C::new(&self.context, &self.ice.usable, Some(&plain));
                 *other = connection.map(|it| Attempt::new(offer.attempt, it, Some(now)));
             }
         }
-        peer.attempt.iter_mut().for_each(|attempt| attempt.take_candidates(&offer.sdp, peer.role));
+        peer.attempt.iter_mut().for_each(|attempt| attempt.take_candidates(&offer.sdp, role));
     }
 
     fn handle_answer(&mut self, now: Time, from: PublicKey, answer: Description) {
         let Some(plain) = sdp::without_candidates(&answer.sdp) else { return };
-        let Some(Peer { attempt, role, .. }) = self.peers.get_mut(&from) else { return };
-        let Some(attempt) = attempt.as_mut().filter(|it| it.is_offer && it.id == answer.attempt)
-        else {
-            return;
-        };
+        self.learn_doorsteps(from, &answer.sdp);
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let (role, mut both) = (peer.role(), peer.attempt.iter_mut().chain(&mut peer.link));
+        let Some(attempt) = both.find(|it| it.id == answer.attempt) else { return };
         if attempt.agreed.is_none() {
             attempt.agreed = Some(now);
             attempt.connection.handle_answer(&plain);
         }
-        attempt.take_candidates(&answer.sdp, *role);
+        attempt.take_candidates(&answer.sdp, role);
     }
 }
 
 impl<C: Connection> Peer<C> {
-    fn new(now: Time, role: Role) -> Self {
+    fn new(now: Time) -> Self {
         Peer {
-            role,
+            is_wanted: false,
+            races: 0,
             was_released: false,
             link: None,
             attempt: None,
-            inbox: VecDeque::new(),
+            failure: None,
+            inboxes: Default::default(),
             heard: now,
             sent: now,
             letters: LETTERS,
@@ -391,22 +514,30 @@ impl<C: Connection> Peer<C> {
         }
     }
 
+    fn role(&self) -> Role {
+        match self {
+            Peer { races: 1.., .. } => Role::Seat,
+            Peer { is_wanted: true, .. } => Role::Wanted,
+            _ => Role::Stranger,
+        }
+    }
+
     fn is_linked(&self, now: Time) -> bool {
         self.link.is_some() && now - self.heard < SILENCE
     }
 
     fn is_kept(&self, now: Time) -> bool {
-        self.role > Role::Stranger
+        self.role() > Role::Stranger
             || self.was_released && self.link.is_some()
             || now - self.heard < STRANGERS_SILENCE
     }
 
     fn has_datagram(&self, of_seat: bool) -> bool {
-        (self.role == Role::Seat) == of_seat && !self.inbox.is_empty()
+        !self.inboxes[usize::from(of_seat)].is_empty()
     }
 
     fn send(&mut self, now: Time, datagram: Option<&[u8]>) {
-        if let Some((_, connection)) = &mut self.link {
+        if let Some(Attempt { connection, .. }) = &mut self.link {
             connection.send(datagram);
             self.sent = now;
         }
@@ -421,15 +552,52 @@ impl<C: Connection> Peer<C> {
 
     fn tick(&mut self, now: Time) {
         if let Some(opened) = self.attempt.take_if(|it| it.connection.is_open()) {
+<<<<<<< HEAD
             self.stopgap.handle_link();
             (self.link, self.heard) = (Some((opened.id, opened.connection)), now);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            (self.link, self.heard) = (Some((opened.id, opened.connection)), now);
+=======
+            (self.link, self.heard, self.failure) = (Some(opened), now, None);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
+<<<<<<< HEAD
         self.attempt.take_if(|it| it.agreed.is_some_and(|since| now - since > OPENING));
         while let Some((at, message)) = self.link.as_mut().and_then(|(_, it)| it.poll_message()) {
             self.heard = at;
             message.into_iter().for_each(|datagram| self.take_in(at, datagram));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        self.attempt.take_if(|it| it.agreed.is_some_and(|since| now - since > OPENING));
+        while let Some((at, message)) = self.link.as_mut().and_then(|(_, it)| it.poll_message()) {
+            self.heard = at;
+            self.inbox.extend(message.filter(|it| it.len() <= MAX_DATAGRAM).map(|it| (at, it)));
+            if self.inbox.len() > MOST_WAITING {
+                self.inbox.pop_front();
+            }
+=======
+        self.failure.take_if(|(_, at)| now - *at > 2 * OPENING);
+        if let Some(failed) =
+            self.attempt.take_if(|it| it.agreed.is_some_and(|since| now - since > OPENING))
+        {
+            let own = failed.connection.sdp().unwrap_or_default();
+            self.failure =
+                Some((sdp::why_no_path(&own, failed.candidates.iter().map(String::as_str)), now));
         }
-        self.link.take_if(|(_, connection)| !connection.is_open());
+        while let Some((at, message)) =
+            self.link.as_mut().and_then(|it| it.connection.poll_message())
+        {
+            self.heard = self.heard.max(at);
+            let message = message.filter(|it| (1..=LONGEST_ON_A_CHANNEL).contains(&it.len()));
+            let Some(mut message) = message else { continue };
+            let of_seat = message.remove(0) != FOR_THE_GAME;
+            let inbox = &mut self.inboxes[usize::from(of_seat)];
+            inbox.extend((!of_seat || self.races > 0).then_some((at, message)));
+            if inbox.len() > MOST_WAITING {
+                inbox.pop_front();
+            }
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        }
+        self.link.take_if(|it| !it.connection.is_open());
         if now - self.sent >= KEEP_ALIVE {
             self.send(now, None);
         }
@@ -453,6 +621,16 @@ impl<C: Connection> Attempt<C> {
                 self.connection.handle_candidate(candidate);
             }
         }
+    }
+
+    /// The candidates that have come since it opened, such as a relay's. As an answer, they can begin no connection.
+    fn poll_news(&mut self, now: Time) -> Option<Body> {
+        if self.told.as_ref().is_some_and(|(_, at)| now - *at < KEEP_ALIVE) {
+            return None;
+        }
+        let sdp = self.connection.sdp()?;
+        let is_new = self.told.replace((sdp.clone(), now)).is_none_or(|(told, _)| told != sdp);
+        is_new.then_some(Body::Answer(Description { attempt: self.id, sdp }))
     }
 
     fn poll_letter(&mut self, now: Time) -> Option<Body> {

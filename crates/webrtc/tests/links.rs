@@ -87,7 +87,7 @@ fn a_link_carries_whole_datagrams_across_a_restart_and_after_the_introducer_has_
     exchange([&stayer, &second], b"3");
 }
 
-/// As a spectator does after a pause. The dead link used to take the handshake, until ICE gave it up after 40 s.
+/// As a spectator does after a pause. The dead link, which ICE keeps for 40 s, must not take the handshake.
 #[test]
 fn an_end_that_hangs_up_and_dials_again_from_the_same_socket_is_linked_again() {
     let server = Server::start();
@@ -153,7 +153,7 @@ fn a_server_that_a_browser_would_refuse_is_refused_however_it_is_given() {
         for error in [
             url.parse::<IceServer>().err().map(|it| it.to_string()),
             Endpoint::open(SecretKey::from_seed([1; 32]), &meeting).err().map(|it| it.to_string()),
-            Introducer { page: None, ice_servers, until_idle }
+            Introducer { ice_servers, until_idle, ..Introducer::default() }
                 .serve(listener)
                 .err()
                 .map(|it| it.to_string()),

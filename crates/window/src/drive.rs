@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use skidline_net::Player;
 use skidline_sync::{Ending, FRAMES_PER_SECOND, Status};
 
-use crate::live::trace_ending;
 use crate::{Live, Scene, Stage, Verdict, Watched};
 
 /// Whoever is at the controls: a person or a bot.
@@ -20,6 +19,10 @@ pub trait Driver {
     }
     /// Whether they want to leave the race.
     fn quits(&mut self) -> bool;
+    /// Whether they have just asked to finish unranked.
+    fn finishes_unranked(&mut self) -> bool {
+        false
+    }
     /// They have left, and are shown nothing more.
     fn close(&mut self) {}
     /// Shows one refresh.
@@ -59,15 +62,21 @@ pub fn drive(
             driver.close();
             return see_out(player, scene);
         }
+<<<<<<< HEAD
         driver.changes().into_iter().for_each(|is_down| player.read_controls(is_down.into()));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+        if driver.finishes_unranked() {
+            let _the_missing_are_back = player.finish_unranked();
+        }
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         live.refresh(&mut player, driver.button(), scene)?;
-        scene.unsaved = player.unsaved().into();
+        (scene.unsaved, scene.summary) = (player.unsaved().into(), player.summary());
         if player.view().status == Status::Lobby
             && scene.called_off_at.is_some_and(|it| it <= Instant::now())
         {
             player.abandon();
-            let summary = "The race is called off: too few of its players came".into();
-            scene.stage = Stage::Over(Verdict { ranking: Vec::new(), summary, verified: false });
+            scene.stage = Stage::Over(Verdict::called_off());
             return Ok(());
         }
         driver.see(scene)?;
@@ -81,8 +90,7 @@ fn see_out(mut player: Player<Watched>, scene: &mut Scene) -> io::Result<()> {
         skidline_terminal::explain_stay();
     }
     player.close()?;
-    trace_ending(&mut player);
-    scene.unsaved = player.unsaved().into();
+    (scene.unsaved, scene.summary) = (player.unsaved().into(), player.summary());
     let ending = player.ending().unwrap_or(&Ending::Left);
     scene.stage = Stage::Over(Verdict::of_ending(ending, player.roster(), &scene.names));
     Ok(())

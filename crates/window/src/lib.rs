@@ -8,12 +8,13 @@
 
 #[cfg(not(target_arch = "wasm32"))]
 mod drive;
+#[cfg(not(target_arch = "wasm32"))]
+pub mod grandstand;
 mod live;
 mod names;
 mod paint;
 mod scene;
 mod spectate;
-mod tracer;
 mod watched;
 #[cfg(not(target_arch = "wasm32"))]
 mod window;
@@ -21,10 +22,10 @@ mod window;
 #[cfg(not(target_arch = "wasm32"))]
 pub use drive::{Driver, drive};
 pub use live::Live;
-pub use names::{beside_result, seal_of};
+pub use names::beside_result;
 #[cfg(target_arch = "wasm32")]
 pub use paint::{Board, Painter, Standing};
-pub use scene::{BOT_NAMES, Presence, Readout, Scene, Stage, Verdict};
+pub use scene::{Presence, Readout, Scene, Stage, Verdict};
 pub use spectate::Stand;
 pub use watched::Watched;
 #[cfg(not(target_arch = "wasm32"))]

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 #[cfg(not(target_arch = "wasm32"))]
 use skidline_net::{Player, now};
-use skidline_sync::{Event, PerSeat, Seats, Status, Time};
+use skidline_sync::{Ending, Event, PerSeat, Seats, Status, Time};
 #[cfg(target_arch = "wasm32")]
 use skidline_webrtc::{Player, now};
 
-use crate::tracer::{Tracer, outcome};
 use crate::{Readout, Scene, Stage, Verdict, Watched};
 
 /// About how long a session counts down.
@@ -31,12 +30,9 @@ impl Live {
         button: bool,
         scene: &mut Scene,
     ) -> io::Result<()> {
-        if let Some(listener) = player.game_mut().tracer.as_mut().and_then(Tracer::poll_listener) {
-            player.overhear(listener);
-        }
-        let (pulse, began) = (&mut self.pulse, now());
+        let pulse = &mut self.pulse;
         let view = player.refresh(button.into())?;
-        let (status, shown) = (view.status, view.is_new.then_some(view.frame));
+        let status = view.status;
         pulse.take(status, view.is_new, now());
         scene.race.blend(view.previous, view.state, (view.fraction * 256.0) as u16);
         update(scene, player, pulse);
@@ -46,29 +42,18 @@ impl Live {
         scene.lag(at_fault.without(scene.seat));
         match (&scene.stage, player.ending()) {
             (Stage::Over(_), _) => {}
+            _ if player.is_unranked() && status == Status::Racing => scene.stage = Stage::Unranked,
+            (_, end) if player.is_unranked() && end.and_then(Ending::result).is_none() => {
+                scene.stage = Stage::Over(Verdict::unproved("Unranked: this is no result".into()))
+            }
             (_, Some(end)) => {
                 scene.stage = Stage::Over(Verdict::of_ending(end, player.roster(), &scene.names))
             }
+            (_, None) if let Some(holdup) = player.holdup() => scene.hold_up(holdup),
             (_, None) if let Some(obstacle) = player.obstacle() => scene.block(obstacle),
             (_, None) => scene.stage = pulse.stage(status, now(), || scene.waiting_for(at_fault)),
         }
-        let shown = shown.filter(|_| !player.has_left());
-        if let Some(tracer) = &mut player.game_mut().tracer {
-            #[cfg(target_arch = "wasm32")]
-            tracer.handle_refresh(began, shown.map(|it| (skidline_webrtc::refresh_time(), it)));
-            #[cfg(not(target_arch = "wasm32"))]
-            tracer.handle_refresh(began, shown.map(|it| (began, it)));
-        }
-        trace_ending(player);
         Ok(())
-    }
-}
-
-/// Ends any trace, if the race has ended.
-pub(crate) fn trace_ending(player: &mut Player<Watched>) {
-    let Some(outcome) = player.ending().map(outcome) else { return };
-    if let Some(tracer) = player.game_mut().tracer.take() {
-        tracer.end(outcome, &player.stats());
     }
 }
 

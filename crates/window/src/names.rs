@@ -1,18 +1,7 @@
-//! Ties the players' names to a result.
-//!
-//! Racers sign the race's name, and seats by number. So a lobby ends the race's name with a hash of who sits where.
+//! Which names a result vouches for.
 
-use skidline_sync::{Hash, PerSeat, PublicKey, Roster};
-
-/// What the name of a race of these players ends with. The keys are fresh, so no two lists with one seal can be sought beforehand.
-pub fn seal_of(keys: impl IntoIterator<Item = PublicKey>, names: &PerSeat<String>) -> String {
-    let players: String = keys
-        .into_iter()
-        .zip(&names.0)
-        .map(|(key, name)| format!("{key} {} {name}", name.len()))
-        .collect();
-    Hash::of(players.as_bytes()).to_string()[..32].into()
-}
+use skidline_kart::seal_of;
+use skidline_sync::{PerSeat, Roster};
 
 /// Whether a result of `roster` vouches for these names.
 fn are_sealed(names: &PerSeat<String>, roster: &Roster) -> bool {

@@ -5,15 +5,9 @@ use std::time::Duration;
 use skidline_kart::{Race, Skidline};
 use skidline_sync::LineStats;
 use skidline_sync::{
-    Change, Ending, FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Obstacle, Outcome, PerSeat,
-    RaceResult, Roster, Seat, Seats, Why,
+    Change, Ending, FRAMES_PER_SECOND, Frame, Game, Holdup, Obstacle, Outcome, PerSeat, RaceResult,
+    Roster, Seat, Seats, Summary, Why,
 };
-
-/// What to call the bot in each seat.
-pub const BOT_NAMES: [&str; MAX_SEATS] = [
-    "Blaze", "Comet", "Dash", "Gecko", "Jinx", "Nitro", "Ripple", "Zippy", "Pickle", "Quasar",
-    "Rusty", "Sprocket",
-];
 
 /// One picture's worth of a race.
 #[derive(Clone, Debug)]
@@ -36,6 +30,8 @@ pub struct Scene {
     pub news: Vec<(Frame, String)>,
     /// How the network is doing, in a live race.
     pub readout: Option<Readout>,
+    /// How the race has gone so far.
+    pub summary: Summary,
     /// What the disk has not taken.
     #[cfg(not(target_arch = "wasm32"))]
     pub unsaved: Vec<skidline_net::Unsaved>,
@@ -85,6 +81,10 @@ pub enum Stage {
     Racing,
     /// The player has to wait, for this reason.
     Waiting(String),
+    /// The same, once the missing have had their time. The player may now leave, or finish unranked.
+    Overdue(String),
+    /// The player drives on alone, for no result.
+    Unranked,
     /// It is over for this player.
     Over(Verdict),
 }
@@ -113,6 +113,7 @@ impl Scene {
             lagged: PerSeat::default(),
             news: Vec::new(),
             readout: None,
+            summary: Summary::default(),
             #[cfg(not(target_arch = "wasm32"))]
             unsaved: Vec::new(),
             stage: Stage::Racing,
@@ -178,18 +179,37 @@ impl Scene {
     pub fn block(&mut self, obstacle: Obstacle) {
         self.stage = Stage::Waiting(in_words(obstacle, &self.names));
     }
+
+    /// Shows who is missing, and how long they have left or else what the player can do.
+    pub fn hold_up(&mut self, holdup: Holdup) {
+        let (who, left) = (who(holdup.missing, &self.names), holdup.time_left.as_secs_f32().ceil());
+        self.stage = match holdup.is_overdue() {
+            true => Stage::Overdue(format!("The race can't go on without {who}")),
+            false => Stage::Waiting(format!("Waiting for {who}: {left} s left to come back")),
+        };
+    }
 }
 
-fn in_words(obstacle: Obstacle, names: &PerSeat<String>) -> String {
-    let who = |seats: Seats| match Vec::from_iter(seats.iter().map(|seat| &names[seat]))[..] {
+fn who(seats: Seats, names: &PerSeat<String>) -> String {
+    match Vec::from_iter(seats.iter().map(|seat| &names[seat]))[..] {
+        [] => "the other players".into(),
         [one] => one.clone(),
         [one, other] => format!("{one} and {other}"),
         ref many => format!("{} players", many.len()),
-    };
+    }
+}
+
+fn in_words(obstacle: Obstacle, names: &PerSeat<String>) -> String {
+    let who = |seats| who(seats, names);
     match obstacle {
         Obstacle::Settings { setting, seats } => format!("For {}, {setting} differs", who(seats)),
         Obstacle::Absent(seats) => format!("Too few in touch without {}", who(seats)),
+<<<<<<< HEAD
         Obstacle::Stuck(seats) => format!("Waiting for {}", who(seats)),
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+        Obstacle::Stuck(seats) => format!("The race can't go on without {}", who(seats)),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         Obstacle::Diverged { seats, .. } => format!("Out of sync with {}", who(seats)),
         Obstacle::Replaced => "You are racing in another window".into(),
         Obstacle::NotAdmitted => "Too few players are left to let you in".into(),
@@ -206,6 +226,11 @@ fn removal(why: Why) -> &'static str {
 }
 
 impl Verdict {
+    /// Of a race that did not start in time.
+    pub fn called_off() -> Verdict {
+        Verdict::unproved("The race is called off: too few of its players came".into())
+    }
+
     /// Checks `result` as anyone could, trusting the roster alone.
     pub fn of_result(result: &RaceResult, roster: &Roster, names: &PerSeat<String>) -> Verdict {
         let (signers, seats) = (result.signers().len(), roster.seats().len());

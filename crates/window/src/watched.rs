@@ -3,25 +3,16 @@
 use skidline_kart::{Controls, Race, Skidline};
 use skidline_sync::{Details, Event, Frame, Game, Seat};
 
-use crate::tracer::Tracer;
-
 /// The game to give a session that [`drive`](crate::drive) will run.
 pub struct Watched {
     game: Skidline,
     pub(crate) events: Vec<Event<Controls>>,
-    pub(crate) tracer: Option<Tracer>,
 }
 
 impl Watched {
     /// Wraps the game. Its physics stay as they are.
     pub fn new(game: Skidline) -> Watched {
-        Watched { game, events: Vec::new(), tracer: None }
-    }
-
-    /// Has the race's trace handed to `write`, some whole lines at a time, with whether they are of
-    /// inputs that have just been signed.
-    pub fn traced(self, seat: Seat, write: impl Fn(&str, bool) + Send + Sync + 'static) -> Watched {
-        Watched { tracer: Some(Tracer::start(seat, std::sync::Arc::new(write))), ..self }
+        Watched { game, events: Vec::new() }
     }
 }
 
@@ -43,19 +34,6 @@ impl Game for Watched {
 
     fn step(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<Controls>]) {
         self.game.step(race, frame, inputs);
-        self.tracer.iter_mut().for_each(|tracer| tracer.handle_step(frame));
-    }
-
-    fn step_aside(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<Controls>]) {
-        self.game.step(race, frame, inputs);
-    }
-
-    fn settled(&mut self, frame: Frame, inputs: &[Option<Controls>], race: &Race) {
-        if let Some(tracer) = &mut self.tracer {
-            let mut saved = Vec::new();
-            self.game.save(race, &mut saved);
-            tracer.handle_settled(frame, inputs, &saved);
-        }
     }
 
     fn save(&self, race: &Race, out: &mut Vec<u8>) {
@@ -83,7 +61,6 @@ impl Game for Watched {
     }
 
     fn notice(&mut self, event: Event<Controls>) {
-        self.tracer.iter_mut().for_each(|tracer| tracer.handle_event(&event));
         self.events.push(event);
     }
 }

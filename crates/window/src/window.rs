@@ -2,7 +2,12 @@
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+<<<<<<< HEAD
 use std::sync::{Arc, Mutex};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 use minifb::{InputCallback, ScaleMode, WindowOptions};
 use skidline_net::Player;
@@ -10,6 +15,9 @@ use skidline_net::Player;
 use crate::drive::Metronome;
 use crate::paint::{HEIGHT, Painter, WIDTH};
 use crate::{Driver, Scene, Stage, Verdict, Watched, drive};
+
+/// In bytes. In a race nobody reads them.
+const MOST_TYPED: usize = 1024;
 
 /// What a player can ask for, besides pressing the button.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +48,13 @@ struct Keyboard {
     enter_hit: AtomicBool,
     space_changes: Mutex<Vec<bool>>,
     quit: Arc<AtomicBool>,
+    typed: Mutex<String>,
+}
+
+impl Keyboard {
+    fn typed(&self) -> MutexGuard<'_, String> {
+        self.typed.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Keyboard {
@@ -55,7 +70,11 @@ impl Keyboard {
 struct Listener(Arc<Keyboard>);
 
 impl InputCallback for Listener {
-    fn add_char(&mut self, _: u32) {}
+    fn add_char(&mut self, code: u32) {
+        let mut typed = self.0.typed();
+        let has_room = typed.len() < MOST_TYPED;
+        typed.extend(char::from_u32(code).filter(|it| has_room && !it.is_control()));
+    }
 
     fn set_key_state(&mut self, key: minifb::Key, down: bool) {
         let keys = &self.0;
@@ -69,6 +88,10 @@ impl InputCallback for Listener {
             minifb::Key::Space => &keys.space_hit,
             minifb::Key::Enter => &keys.enter_hit,
             minifb::Key::Escape => &keys.quit,
+            minifb::Key::Backspace if down => {
+                keys.typed().pop();
+                return;
+            }
             _ => return,
         };
         hit.fetch_or(down, Relaxed);
@@ -108,6 +131,11 @@ impl Window {
         self.keys.space_hit.swap(false, Relaxed)
     }
 
+    /// What has been typed, until it is taken out.
+    pub fn typed(&self) -> MutexGuard<'_, String> {
+        self.keys.typed()
+    }
+
     /// Shows `scene` until the player presses a key.
     pub fn wait(&mut self, scene: &Scene) -> io::Result<Key> {
         loop {
@@ -140,6 +168,7 @@ impl Window {
 
     /// As [`drive`], with the player at the controls. Returns the key that ended the result screen.
     pub fn race(&mut self, player: Player<Watched>, scene: &mut Scene) -> io::Result<Key> {
+<<<<<<< HEAD
         self.drive(player, scene)?.map_or_else(|| self.wait(scene), Ok)
     }
 
@@ -147,6 +176,11 @@ impl Window {
     pub fn drive(&mut self, player: Player<Watched>, scene: &mut Scene) -> io::Result<Option<Key>> {
         let mut person = Person { window: self, key: None };
         let _before_the_race = person.changes();
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        let mut person = Person { window: self, key: None };
+=======
+        let mut person = Person { window: self, key: None, has_chosen: false };
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         drive(player, scene, &mut person)?;
         Ok(person.key)
     }
@@ -166,6 +200,8 @@ impl Window {
 struct Person<'a> {
     window: &'a mut Window,
     key: Option<Key>,
+    /// They pressed Enter while the screen offered an unranked finish.
+    has_chosen: bool,
 }
 
 impl Driver for Person<'_> {
@@ -183,13 +219,19 @@ impl Driver for Person<'_> {
         self.window.keys.quit.load(Relaxed)
     }
 
+    fn finishes_unranked(&mut self) -> bool {
+        std::mem::take(&mut self.has_chosen)
+    }
+
     fn close(&mut self) {
         (self.window.window, self.key) = (None, Some(Key::Quit));
     }
 
     fn see(&mut self, scene: &Scene) -> io::Result<()> {
         let over = matches!(scene.stage, Stage::Over(_));
-        self.key = self.window.draw(scene)?.filter(|_| over).or(self.key);
+        let key = self.window.draw(scene)?;
+        self.has_chosen = key == Some(Key::Start) && matches!(scene.stage, Stage::Overdue(_));
+        self.key = key.filter(|_| over).or(self.key);
         Ok(())
     }
 }

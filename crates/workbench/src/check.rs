@@ -11,7 +11,7 @@ use crate::findings::Findings;
 
 #[derive(clap::Args)]
 pub struct CheckArgs {
-    /// The folder of a run, or of one race.
+    /// The folder of a run or of one race, a player's data folder, or a folder with those of several players.
     dir: PathBuf,
 }
 

@@ -32,6 +32,11 @@ pub struct PopulationArgs {
     #[arg(long, value_name = "TIMES", default_value_t = 1.0)]
     #[arg(value_parser = |text: &str| within(text, 0.0..=20.0))]
     mishaps: f64,
+    /// Gives each race the input delay that a party or a league would choose, in place of 6.
+    // Players then have 0.8 frames less lag, and stall a quarter more. It is off so that the figures are those of the
+    // default `Config`. Turn it on for a game that fits its delay. See `journal/switches.md`.
+    #[arg(long)]
+    choose_delay: bool,
     /// Fails if a figure of the table is over this, such as wired.lag=7.
     #[arg(long = "at-most", value_name = "GROUP.FIGURE=VALUE", value_parser = limit)]
     limits: Vec<(String, f64)>,
@@ -51,8 +56,9 @@ fn limit(text: &str) -> Result<(String, f64), String> {
 }
 
 pub fn population<G: Playable>(args: PopulationArgs) -> Result<ExitCode> {
-    let (population, races) =
-        (Population::new(Seed(args.seed), args.seconds, args.mishaps), args.races.get());
+    let mut population = Population::new(Seed(args.seed), args.seconds, args.mishaps);
+    population.chooses_delay = args.choose_delay;
+    let races = args.races.get();
     let plan_of = |race| population.draw(race).plan.playing::<G>();
     if let Some(out) = &args.out {
         fs::create_dir_all(out).map_err(|error| BadFile::new(out, error))?;

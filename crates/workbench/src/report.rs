@@ -13,7 +13,7 @@ use crate::findings::Findings;
 
 #[derive(clap::Args)]
 pub struct ReportArgs {
-    /// The folder of a run, or of one race.
+    /// The folder of a run or of one race, a player's data folder, or a folder with those of several players.
     dir: PathBuf,
     /// The file to write [default: DIR/report.html]
     #[arg(long, value_name = "FILE")]

@@ -7,6 +7,7 @@ use arbitrary::{Result, Unstructured};
 use skidline_webrtc::internals::instant;
 use str0m::change::{SdpAnswer, SdpOffer, SdpPendingOffer};
 use str0m::channel::{ChannelConfig, ChannelId, Reliability};
+use str0m::crypto::dtls::DtlsVersion;
 use str0m::net::{Protocol, Receive};
 use str0m::{Candidate, Event, Input, Output, Rtc};
 
@@ -24,9 +25,11 @@ pub struct Rival {
 
 impl Rival {
     /// Begins a new connection, and gives its answer to `offer`, or else an offer.
-    pub fn begin(&mut self, offer: Option<&str>) -> Option<String> {
+    pub fn begin(&mut self, offer: Option<&str>, has_dtls_13: bool) -> Option<String> {
         let config = Rtc::builder().clear_codecs().set_crypto_provider(super::sctp::provider());
-        let mut rtc = config.build(instant());
+        let mut rtc = config
+            .set_dtls_version(if has_dtls_13 { DtlsVersion::Auto } else { DtlsVersion::Dtls12 })
+            .build(instant());
         rtc.add_local_candidate(Candidate::host(ADDRESS, "udp").ok()?);
         let channel = ChannelConfig { negotiated: Some(0), ordered: false, ..Default::default() };
         let (sdp, pending) = match offer {

@@ -30,6 +30,7 @@ DECKS = {
     "lines": attacks.line,
     "homes": attacks.home,
     "failures": attacks.failure,
+    "large": attacks.large,
     "players": players.deed,
 }
 
@@ -160,7 +161,7 @@ def work(job):
 def jobs(options, out):
     # Only `skidline race` can make a peer tell the attacks' lies.
     half = (options.races + 1) // 2
-    behind_proxy = {"attacks": 0, "homes": options.races, "failures": half, "players": half}.get(
+    behind_proxy = {"attacks": 0, "homes": options.races, "failures": half, "large": half, "players": half}.get(
         options.deck, max(1, options.races // 8)
     )
     todo = [(proxied, index, 1) for index in range(behind_proxy)]
@@ -183,7 +184,12 @@ def leave_on_signals():
 
 
 def begin_worker():
+<<<<<<< HEAD
     # Linux gives each peer its own share of the processor by `setsid`. Without one, a proxy would starve beside them.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    # Linux shares the processor among sessions. Each peer has its own, so a proxy with none would starve beside them.
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     os.setsid()
     leave_on_signals()
     # Not SIG_IGN, which the peers would inherit.

@@ -1,4 +1,4 @@
-"""The record of abandonment, as protocol.md has it."""
+"""The record of abandonment, as wire.md has it."""
 
 import json
 
@@ -12,7 +12,7 @@ from .signing import ed25519
 def is_valid(certificate, log):
     """Whether, at some height, a quorum of the members voted who knew the log that far."""
     checkpoint, votes = certificate["body"], {seat: vote for seat, vote in certificate["signatures"]}
-    struck = [height + 1 for height, after, out in log.strikes if out and after < checkpoint["frame"]]
+    struck = [height + 1 for height, after in log.undoings if after < checkpoint["frame"]]
 
     def has_quorum(height):
         members = log.memberships[height]
@@ -20,6 +20,7 @@ def is_valid(certificate, log):
 
     return (
         len(votes) == len(certificate["signatures"])
+        and checkpoint["state"] != "ff" * 32
         and any(
             has_quorum(min(knew, len(log.rulings))) for knew, *_ in votes.values() if knew >= max(struck, default=0)
         )

@@ -145,10 +145,10 @@ FAILURES = (
 ).split()
 
 
-def failure(seed, index, proxied):
+def failure(seed, index, proxied, sizes=(8, 3, 5, 8, 2, 5, 3, 8)):
     """Failures that the marks can't settle alone, so that peers must halt and vote, in races of any size."""
     rng = random.Random(f"{seed} {index} failure {proxied}")
-    name, players = FAILURES[index % len(FAILURES)], [8, 3, 5, 8, 2, 5, 3, 8][index % 8]
+    name, players = FAILURES[index % len(FAILURES)], sizes[index % len(sizes)]
     order, spare = rng.sample(range(players), players), max(1, players - QUORUM[players])
     # Half of them come about a checkpoint, where a strike and a certificate can cross.
     at_s = round(rng.choice([rng.uniform(1, 5), rng.choice([2, 4]) + rng.uniform(-0.25, 0.1)]), 2)
@@ -194,6 +194,11 @@ def failure(seed, index, proxied):
         "seconds": 18,
         "players": players,
         "game": game,
-        "network": draw.network(rng),
+        "network": draw.network(rng, max(8, players)),
         "fault": faults,
     }
+
+
+def large(seed, index, proxied):
+    """The same failures among 9 to 12."""
+    return failure(seed, index, proxied, (12, 9, 10, 12, 11))

@@ -9,9 +9,9 @@ def suffered_by(quorum, waits):
 
 
 class Budgets:
-    def __init__(self):
-        self.owed = [[0] * 8 for _ in range(8)]  # by the seat that was waited for, and then by who waited
-        self.charged, self.offences, self.out_until = [0] * 8, [0] * 8, {}
+    def __init__(self, seats):
+        self.owed = [[0] * seats for _ in range(seats)]  # by the seat that was waited for, and then by who waited
+        self.charged, self.offences, self.out_until = [0] * seats, [0] * seats, {}
 
     def sitting_out(self, frame):
         return {seat for seat, until in self.out_until.items() if frame < until}
@@ -19,7 +19,7 @@ class Budgets:
     def step(self, frame, blame, members, quorum):
         """`blame` has the bits of the seats that each seat blamed in this frame."""
         forgiven = frame % FORGIVEN_EVERY == 0
-        self.owed = [[max(0, row[by] - forgiven) if by in members else 0 for by in range(8)] for row in self.owed]
+        self.owed = [[max(0, it - forgiven) * (by in members) for by, it in enumerate(row)] for row in self.owed]
         for seat in sorted(members):
             accusers = {by for by, blamed in blame.items() if blamed >> seat & 1}
             if accusers:
@@ -37,9 +37,9 @@ class Budgets:
         return 2 * waits[(len(waits) - 1) // 2]
 
     def judge(self, seat, frame, members, quorum):
-        owed, excused = self.owed[seat], [self.excused(by, members) for by in range(8)]
+        owed, excused = self.owed[seat], [self.excused(by, members) for by in range(len(self.owed))]
         serving = seat in self.sitting_out(frame)
-        if serving or suffered_by(quorum, [owed[by] - excused[by] for by in range(8)]) > BUDGET:
+        if serving or suffered_by(quorum, [owed[by] - excused[by] for by in range(len(owed))]) > BUDGET:
             for by in members:
                 owed[by] = min(owed[by], excused[by] + PROBATION)
             if not serving:

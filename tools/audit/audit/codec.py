@@ -1,4 +1,4 @@
-"""The encoding of protocol.md. Values have the JSON form that they have in results and replays."""
+"""The encoding of wire.md. Values have the JSON form that they have in results and replays."""
 
 from contextlib import suppress
 from typing import Callable, NamedTuple
@@ -108,7 +108,7 @@ def enum(**variants):
 
 
 def per_seat(item):
-    """The audit knows races of up to eight seats, whose lists all have eight."""
+    """Eight values, and after those up to the last that is not blank."""
     return vec(item)
 
 
@@ -166,7 +166,7 @@ TALLY = struct(charged=per_seat(U32), standings=option(FINISH), tied=SEATS, payl
 RULING = enum(
     start=struct(lives=per_seat(option(LIFE)), setup=HASH, teams=vec(U8)),
     admit=signed(JOIN_REQUEST),
-    strike=struct(after=FRAME, out=SEATS),
+    strike=struct(after=FRAME, out=SEATS, kept=U8, short=SEAT),
     resume=struct(frame=FRAME, terms=TERMS),
     record=struct(frame=FRAME, decisions=vec(DECISION), finishers=vec(FINISHER)),
     end=row(enum(finished=FINISH, void=struct(cheater=SEAT)), TALLY),
@@ -174,8 +174,9 @@ RULING = enum(
 VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULING, give_up=None))
 ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
 COMPLAINT = struct(turn=U32, checkpoint=FRAME, seat=SEAT)
-HALT = struct(turn=U32, after=FRAME)
-PRESENCE = struct(term=U8, count=U32, due=FRAME, decided=option(row(FRAME, raw(16))), height=U32)
+HALT = struct(turn=U32, term=U8, after=FRAME, holds=per_seat(U8))
+HOLDS = option(row(per_seat(U8), raw(16)))
+PRESENCE = struct(term=U8, count=U32, due=FRAME, decided=option(row(FRAME, raw(16))), holds=HOLDS, height=U32)
 CHECKPOINT_VOTE = struct(checkpoint=CHECKPOINT, height=U32, fair=BOOL)
 PIECE_ID = struct(level=U8, index=U32)
 MESSAGE = enum(
@@ -210,7 +211,14 @@ REPORT = struct(
     needs=raw(2),
     decided=U32,
     digest=raw(4),
+<<<<<<< HEAD
     flags=row(U8, U8, U8, SEATS, SEATS, SEATS),
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    flags=row(U8, U8, SEATS, SEATS, SEATS),
+=======
+    acknowledged=row(raw(2), option(per_seat(U8)), BOOL),
+    flags=row(U8, U8, SEATS, SEATS, SEATS),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     heard=SEATS,
     highest=FRAME,
     behind=per_seat(U32),
@@ -270,10 +278,10 @@ def lengthened(datagram, last):
     return bytes([datagram[0] & 15]) + last[1:5] + stamp.to_bytes(4, "little") + datagram[3:]
 
 
-def part(data, at):
-    if data[at] < 128:
+def part(data, at, report=None):
+    if data[at] < 64:
         return PART.read(data, at)
-    kind, fields, at = packed.read(data, at)
+    kind, fields, at = packed.read(data, at, report)
     claim = fields if kind == "inputs" else fields["rest"] if kind == "sequel" else None
     if claim and claim["same"]:
         run, (steps, link) = claim["run"]["body"], claim["same"]
@@ -282,9 +290,11 @@ def part(data, at):
 
 
 def parts(datagram):
-    body, at, found = datagram[:-TAG_BYTES], HEADER_BYTES, []
+    body, at, found, report = datagram[:-TAG_BYTES], HEADER_BYTES, [], None
     while at < len(body):
-        one, at = part(body, at)
+        one, at = part(body, at, report)
+        kind, fields = variant(one)
+        report = fields if kind == "report" else report
         found.append(one)
     return found
 

@@ -16,10 +16,10 @@ PROXY_DECK = (
 ).split()
 
 
-def network(rng):
+def network(rng, seats=8):
     reach = rng.choice([10, 40, 70, 110])
     return {
-        "region": [rng.randrange(4) for _ in range(8)],
+        "region": [rng.randrange(4) for _ in range(seats)],
         "delay_ms": [[rng.randint(2, 10 if a == b else reach) for b in range(4)] for a in range(4)],
         "jitter_ms": rng.choice([0, 5, 20, 30]),
         "loss": rng.choice([0, 0.02, 0.02, 0.05]),

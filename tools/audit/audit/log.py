@@ -8,7 +8,7 @@ from math import inf
 from . import codec
 from .signing import Binding, ed25519
 
-QUORUM = {8: 5, 7: 5, 6: 4, 5: 4, 4: 3, 3: 2, 2: 2, 1: 1}
+QUORUM = {12: 7, 11: 7, 10: 6, 9: 6, 8: 5, 7: 5, 6: 4, 5: 4, 4: 3, 3: 2, 2: 2, 1: 1}
 
 
 class Invalid(Exception):
@@ -50,6 +50,8 @@ class Log:
         self.records = {}  # the decisions up to the step of each frame, since the last
         self.about = defaultdict(list)  # the strikes and resumptions after each frame
         self.strikes = []  # (height, after, out) of each turn
+        self.undoings = []  # (height, the last frame that it surely spares) of each strike that may change any
+        self.kept = set()  # the frames in which every input counts
         self.named = -inf  # the last frame that a ruling has named
         self.outcome = self.tally = None
         self.quorums, self.memberships = [], [set(self.members)]  # at each height
@@ -95,7 +97,11 @@ class Log:
         self.terms[seat].append(Term(request["body"]["life"], len(self.rulings)))
 
     def _strike(self, fields):
-        need(fields["after"] >= self.named, "a strike undoes a ruling")
+        halted = fields["after"] - fields["kept"]
+        need(halted >= self.named, "a strike undoes a ruling")
+        self.kept.update(range(halted + 1, fields["after"] + 1))
+        if fields["out"] or fields["kept"]:
+            self.undoings.append((len(self.rulings) - 1, halted))
         self.strikes.append((len(self.rulings) - 1, fields["after"], codec.seats(fields["out"])))
         self.about[fields["after"]].append(("strike", fields))
         self.named = fields["after"]
@@ -154,7 +160,7 @@ class Log:
         more |= {"places": [places[seat] for seat in sorted(places)], "teams": self.teams}
         more["payload"] = bytes(self.tally["payload"]).hex()
         facts |= {name: value for name, value in more.items() if value}
-        facts["charged"] = facts["charged"][: len(self.seats)]
+        facts["charged"] = (facts["charged"] + [0] * len(self.seats))[: len(self.seats)]
         return json.dumps(facts, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
 
 

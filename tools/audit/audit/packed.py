@@ -1,4 +1,4 @@
-"""Reads the packed parts of protocol.md, into the form that their plain encodings have."""
+"""Reads the packed parts of wire.md, into the form that their plain encodings have."""
 
 NO_CHAIN = "00" * 12
 STANCES = ["racing", "leaving", "needed"]
@@ -18,6 +18,8 @@ BLANK_MARK = dict(
 class Bits:
     def __init__(self, data):
         self.all, self.left, self.size = int.from_bytes(data, "big"), 8 * len(data), len(data)
+        # The report that says the frame of a part which leaves it out.
+        self.after = None
 
     def used(self):
         return self.size - self.left // 8
@@ -45,6 +47,11 @@ class Bits:
     def frame(self):
         return (self.number(12) - 128 + 2**31) % 2**32 - 2**31
 
+    def frame_of(self, seat: int) -> int:
+        if not self.after:
+            return self.frame()
+        return max(self.after["highest"] - (self.after["behind"] + [0] * 16)[seat], -(2**31))
+
     def seats(self):
         return self.bits(8) | self.unless(0, self.bits, 8) << 8
 
@@ -52,22 +59,51 @@ class Bits:
         seats = self.seats()
         return [[seat, self.number(1, 255)] for seat in range(16) if seats >> seat & 1]
 
+    def holdings(self) -> list[int]:
+        seats = self.seats()
+        return [self.number(2, 255) if seats >> seat & 1 else 0 for seat in range(max(8, seats.bit_length()))]
+
     def report(self):
         highest, count = self.frame(), self.unless(8, lambda: self.bits(4) + 1)
+<<<<<<< HEAD
         behind = [self.number(2) for _ in range(count)] + [0] * (8 - count)
         transit, rise, spread = self.bits(16), self.number(1, 255), self.unless(0, self.bits, 8)
         height, redundancy, decided = self.number(1), self.number(1, 4), self.number(2)
         digest, need, sets, heard, terms = self.raw(4), 0, [0] * 6, 2**count - 1, []
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        behind = [self.number(2) for _ in range(count)] + [0] * (8 - count)
+        transit, rise, spread = self.bits(16), self.number(1, 255), self.unless(0, self.bits, 8)
+        height, redundancy, decided = self.number(1), self.number(1, 4), self.number(2)
+        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 5, 2**count - 1, []
+=======
+        width = self.number(2, 31) + 1
+        behind = [self.bits(width) for _ in range(count)] + [0] * (8 - count)
+        transit, rise, spread = self.bits(16), self.number(0, 255), self.number(0, 255)
+        height, redundancy, decided = self.number(1), self.number(1, 3), self.number(3)
+        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 5, 2**count - 1, []
+        acknowledged = [self.raw(2), None, False]
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         if self.bits(1):
+<<<<<<< HEAD
             need, waits, is_partial = self.number(1, 4), self.unless(0, self.bits, 16), self.bits(1)
             sets = [waits >> 8, is_partial, waits & 255] + [self.unless(0, self.seats) for _ in range(3)]
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            need, waited, is_partial = self.number(1, 3), self.unless(0, self.bits, 8), self.bits(1)
+            sets = [waited, is_partial] + [self.unless(0, self.seats) for _ in range(3)]
+=======
+            need = self.number(1, 3)
+            acknowledged[1:] = self.unless(None, self.holdings), bool(self.bits(1))
+            waited, is_partial = self.unless(0, self.bits, 8), self.bits(1)
+            sets = [waited, is_partial] + [self.unless(0, self.seats) for _ in range(3)]
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             heard, terms = self.unless(heard, self.seats), self.unless(terms, self.terms)
         timing = transit.to_bytes(2, "little") + bytes([rise, spread])
         unread = dict(timing=timing.hex(), needs=bytes([need, redundancy]).hex(), decided=decided, flags=sets)
+        unread |= dict(acknowledged=acknowledged)
         return unread | dict(height=height, digest=digest, heard=heard, highest=highest, behind=behind, terms=terms)
 
     def same(self):
-        return [self.bits(4), self.frame(), self.raw(12)]
+        return [seat := self.bits(4), self.frame_of(seat), self.raw(12)]
 
     def sequel(self):
         frames, unknown = self.unless(8, self.number, 5, 255), self.number(3, 255)
@@ -75,7 +111,8 @@ class Bits:
 
     def inputs(self, usual_spans=0):
         """Its link stands where the anchor belongs."""
-        seat, term, last = self.bits(4), self.number(0, 255), self.frame()
+        seat, term = self.bits(4), self.number(0, 255)
+        last = self.frame_of(seat)
         steps, link = self.unless((0, NO_CHAIN), lambda: (self.number(1, 64), self.raw(12)))
         width = self.number(2, 64)
         spans, marks = self.spans(usual_spans, 0, lambda _: self.bits(width)), self.spans(0, BLANK_MARK, self.mark)
@@ -113,10 +150,14 @@ class Bits:
         return changes
 
 
-def read(data, at):
+def read(data, at, report=None):
     """The kind and fields of the packed part at that offset, and the offset of the next."""
     bits = Bits(data[at:])
-    kind = ["report", "same", "inputs", "sequel"][bits.bits(3) - 4]
+    tag = bits.bits(3)
+    if tag < 4 and not report:
+        raise ValueError("a part leaves its frame to a report that isn't there")
+    bits.after = report if tag < 4 else None
+    kind = ["same", "sequel", "report", "same", "inputs", "sequel"][tag - 2]
     fields = getattr(bits, kind)()
     if bits.bits(bits.left % 8):
         raise ValueError("a part is not filled with zeros")

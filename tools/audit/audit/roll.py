@@ -1,4 +1,4 @@
-"""Sections 5 and 6 of protocol.md: which inputs count and who races, from the signed cells and the log's strikes."""
+"""The verdicts and the roll of wire.md: which inputs count and who races, from the signed cells and the log's strikes."""
 
 from collections import Counter
 from dataclasses import dataclass
@@ -57,6 +57,10 @@ class Place:
     def on_the_brink(self):
         return self.arrears >= BRINK
 
+    def on_a_poor_line(self, frame: int) -> bool:
+        just_back = self.returned > FIRST_FRAME and frame - self.returned < 16 * 60
+        return self.arrears > 0 or self.says["extra_delay"] > 0 or just_back
+
 
 def bits(seats):
     return codec.SEATS.write(sum(1 << seat for seat in seats))
@@ -71,7 +75,8 @@ class Roll:
         self.places = [
             Place(term=0, counted=FIRST_FRAME - 1) if life else Place() for life in log.rulings[0]["start"]["lives"]
         ]
-        self.frames, self.digest, self.budgets = {}, bytes(16), Budgets()
+        self.places += [Place() for _ in log.seats[len(self.places) :]]
+        self.frames, self.digest, self.budgets = {}, bytes(16), Budgets(len(self.places))
         self.decisions = []  # (the frame of its step, decision)
         self.follow_rulings(FIRST_FRAME - 1)
         try:
@@ -109,11 +114,15 @@ class Roll:
                 return bool(mark["lacked"] >> seat & 1)
 
     def is_dropped(self, seat, frame, played):
-        jury = [juror for juror in played if juror != seat and self.places[juror].counted == frame - 1]
+        jury = [juror for juror in sorted(played) if juror != seat and self.places[juror].counted == frame - 1]
+        for juror in [it for it in jury if self.places[it].on_a_poor_line(frame - 1)]:
+            if len(jury) > self.quorum:
+                jury.remove(juror)
         return (
-            len(jury) >= max(2, self.quorum - 1)
+            frame not in self.log.kept
+            and len(jury) >= max(2, self.quorum - 1)
             and (len(played) > self.quorum or not self.places[seat].on_the_brink)
-            and all(self.lacked(juror, seat, frame) for juror in jury)
+            and sum(not self.lacked(juror, seat, frame) for juror in jury) <= (len(jury) > self.quorum)
         )
 
     def step(self, frame):
@@ -135,16 +144,18 @@ class Roll:
         if frame > INTERVAL and (frame + 1) % INTERVAL == 0:
             self.compare_states(frame)
         self.readmit_the_ready(frame, marks)
-        inputs = [counted[seat][0] if seat in counted else None for seat in range(8)]
+        inputs = [counted[seat][0] if seat in counted else None for seat in range(len(self.places))]
         charged, sitting_out = list(self.budgets.charged), self.budgets.sitting_out(frame)
         self.frames[frame] = Frame(inputs, self.digest, marks, charged, sitting_out, self.active)
 
     def count(self, frame, played, counted):
-        news = b"".join(
+        news = [
             b"\1" + codec.U64.write(cell[0]) + cell[1] if (cell := counted.get(seat, it.last)) != it.last else b"\0"
             for seat, it in enumerate(self.places)
-        )
-        self.digest = digest(self.digest + bits(played) + bits(counted) + bytes([len(self.places)]) + news, 16)
+        ]
+        while len(news) > 8 and news[-1] == b"\0":
+            news.pop()
+        self.digest = digest(self.digest + bits(played) + bits(counted) + bytes([len(news)]) + b"".join(news), 16)
         for seat in played:
             place = self.places[seat]
             if seat in counted:
@@ -170,8 +181,15 @@ class Roll:
 
     def time_windows(self, frame, marks):
         members = len(self.members | marks.keys())
+<<<<<<< HEAD
         quorum, minority = QUORUM[max(1, members)], (members - 1) // 2
         enough = min(quorum, max(len(marks) - (minority - 1), (len(self.log.seats) - 1) // 2 + 1))
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        quorum = self.quorum
+=======
+        quorum, minority = QUORUM[members], (members - 1) // 2
+        enough = min(quorum, max(minority + 1, len(marks) + 1 - minority))
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         blank = {seat for seat in self.active & marks.keys() if self.places[seat].counted < self.places[seat].since}
         for seat in sorted(self.members):
             place, deaf = self.places[seat], {by for by, mark in marks.items() if mark["unheard"] >> seat & 1}

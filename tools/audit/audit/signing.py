@@ -1,4 +1,4 @@
-"""Signatures, link keys, claims and proofs: those of protocol.md, on libsodium."""
+"""Signatures, link keys, claims and proofs: those of wire.md, on libsodium."""
 
 from collections import defaultdict
 from functools import lru_cache

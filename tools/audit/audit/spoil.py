@@ -11,6 +11,8 @@ from .record import SECOND, Record, only
 
 NETWORK = {"region": [0] * 8, "delay_ms": [[20]], "jitter_ms": 10, "loss": 0.02, "duplicate": 0.02, "corrupt": 0.01}
 
+IDLE_STRIKE = {"strike": {"after": 0, "out": 0, "kept": 0, "short": 0}}
+
 
 def scenario(name, seconds, *faults):
     return {
@@ -33,14 +35,12 @@ EVENTFUL = scenario(
 VOID = scenario("void", 8, {"kind": "lie", "lie": "equivocate", "seats": [7], "at_s": 3.0})
 QUEUED = scenario("queued", 10, {"kind": "transfer", "seats": [7], "at_s": 1.0, "for_s": 2.0, "direction": "out"})
 QUEUED["seat"] = [{"seat": 7, "queue_ms": 600}]
-# Seats 5 and 6 are struck. Then 7 leaves, and with 4 gone too it is needed to the end.
-STRUCK = scenario(
-    "struck", 8, kill(5, 2.5, 60.0) | {"seats": [5, 6]}, kill(4, 3.5, 60.0), {"kind": "quit", "seats": [7], "at_s": 4.0}
-)
+# Seats 4 to 6 are struck. Then 7 leaves, and is needed to the end.
+STRUCK = scenario("struck", 8, kill(5, 2.5, 60.0) | {"seats": [4, 5, 6]}, {"kind": "quit", "seats": [7], "at_s": 4.0})
 ABANDONED = scenario("abandoned", 12, {"kind": "kill", "seats": [4, 5, 6, 7], "at_s": 5.0})
 GOOD = (EVENTFUL, VOID, QUEUED, STRUCK, ABANDONED)
-# Two seats that fall silent at once leave the verdicts undecided, and so bring about halts and a strike.
-PROXIED = scenario("spoiled", 12, kill(5, 3.0, 2.0) | {"seats": [4, 5]})
+# Three seats that fall silent at once leave the verdicts undecided, and so bring about halts and a strike.
+PROXIED = scenario("spoiled", 12, kill(5, 3.0, 2.0) | {"seats": [3, 4, 5]})
 NONSENSE = "ab" * 32
 
 
@@ -179,7 +179,7 @@ def record_a_removal(race):
 
 def outstay(seconds, is_spare=False):
     def spoil(race):
-        line(race, 7, "end").update(t=race.spell(2)[0] + seconds * SECOND)
+        line(race, 7, "end").update(t=race.spell(1)[0] + seconds * SECOND)
         if is_spare:
             race.faults[0]["seats"] = []
 
@@ -373,10 +373,22 @@ def resight(kind, which=lambda sighting: True, **fields):
     return spoil
 
 
+def presence_of_a_stranger(seen: wire.Wire) -> None:
+    """Made up, since a racing seat signs a presence only if it happens to go unheard."""
+    body = {"term": 0, "count": 1, "decided": None, "height": 1}
+    seen.sightings.append(seen.signed("checkpoint")[0]._replace(kind="presence", life="00000000", body=body))
+
+
+def vote_of_a_replaced_life(seen: wire.Wire) -> None:
+    """The roster's life is no latecomer once its seat has had a term."""
+    vote = max(seen.signed("vote"), key=lambda it: it.body["height"])
+    seen.sightings.append(vote._replace(seat=5, life=seen.race.roster["first_lives"][5][:8]))
+
+
 def rival_start(seen):
     for sighting in seen.signed("vote"):
         if sighting.body["height"] == 0 and "precommit" in sighting.body["ballot"]:
-            body = {**sighting.body, "ballot": {"precommit": {"strike": {"after": 0, "out": 0}}}}
+            body = {**sighting.body, "ballot": {"precommit": IDLE_STRIKE}}
             seen.sightings.append(sighting._replace(t=sighting.t + SECOND, body=body))
 
 
@@ -412,8 +424,8 @@ def ignore_checkpoint_votes(seen):
 
 
 def strike_long_before(seen):
-    strikes = seen.decisions[0].strikes
-    strikes[0] = strikes[0][0], 0, strikes[0][2]
+    undoings = seen.decisions[0].undoings
+    undoings[0] = undoings[0][0], 0
 
 
 def change_mind(ballot):
@@ -421,9 +433,12 @@ def change_mind(ballot):
 
     def spoil(seen):
         vote = [vote for vote in seen.signed("vote") if ballot in vote.body["ballot"]][-1]
-        other = {"round": vote.body["round"] + 1, "ballot": {"prevote": {"strike": {"after": 0, "out": 0}}}}
-        seen.sightings = [s for s in seen.sightings if s.kind != "vote" or s.seat != vote.seat or s is vote]
-        seen.sightings.append(vote._replace(body=vote.body | other))
+        # Its earlier votes stay, or a ruling that needed them would drop out of the log.
+        own = vote.seat, vote.body["height"]
+        seen.sightings = [s for s in seen.sightings if s.kind != "vote" or (s.seat, s.body["height"]) != own]
+        # One of round 0 may have lost.
+        for change in ({"round": 1}, {"round": 2, "ballot": {"prevote": IDLE_STRIKE}}):
+            seen.sightings.append(vote._replace(body=vote.body | change))
 
     return spoil
 
@@ -461,9 +476,16 @@ WIRE = [
     (wire.one_ruling_is_decided, rival_start),
     (wire.only_admitted_lives_sign, resight("run", lambda s: s.body["term"] == 1, t=0)),
     (wire.only_admitted_lives_sign, resight("checkpoint", life="00000000")),
+<<<<<<< HEAD
     (wire.only_admitted_lives_sign, resight("presence", body={"count": 1}, life="00000000")),
     (wire.only_admitted_lives_sign, miss_the_start("checkpoint")),
     (wire.only_admitted_lives_sign, miss_the_start("vote", life="00000000")),
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    (wire.only_admitted_lives_sign, resight("presence", lambda s: s.body["count"], life="00000000")),
+=======
+    (wire.only_admitted_lives_sign, presence_of_a_stranger),
+    (wire.only_admitted_lives_sign, vote_of_a_replaced_life),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     (wire.nobody_signs_twice, resight("checkpoint", body={"height": 9})),
     (wire.nobody_signs_twice, rival_start),
     (wire.settled_inputs_are_the_signed_ones, second_input),
@@ -498,7 +520,25 @@ def changed(good, spoil):
 def unnoticed_on_the_wire(good):
     yield from (f"nothing spoils {check.__name__}" for check in set(wire.CHECKS) - {check for check, _ in WIRE})
     for number, (check, spoil) in enumerate(WIRE):
+<<<<<<< HEAD
         if not any(check(changed(good, spoil))):
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        seen = copy.copy(good)
+        kept = {name: value for name, value in vars(good).items() if name not in ("ballots", "decisions", "roll")}
+        seen.__dict__ = {name: copy.copy(value) for name, value in kept.items()}
+        spoil(seen)
+        if not any(check(seen)):
+=======
+        seen = copy.copy(good)
+        kept = {name: value for name, value in vars(good).items() if name not in ("ballots", "decisions", "roll")}
+        seen.__dict__ = {name: copy.copy(value) for name, value in kept.items()}
+        try:
+            spoil(seen)
+        except StopIteration:
+            yield f"the race has nothing to make spoiled record {number} from"
+            continue
+        if not any(check(seen)):
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             yield f"{check.__name__} passed spoiled record {number}"
     if any(wire.only_admitted_lives_sign(changed(good, miss_the_start("vote")))):
         yield "only_admitted_lives_sign refused a latecomer's vote"

@@ -12,7 +12,7 @@ from . import codec
 from .promises import DELTA
 from .record import only
 from .roll import INTERVAL
-from .wire import check
+from .wire import check, is_a_latecomer
 
 
 D = 2 * DELTA
@@ -125,11 +125,11 @@ def nobody_believes_over_a_doubt(wire):
 @check
 def certificates_stand(wire):
     believed = wire.race.honest_events("checkpoint") + wire.race.honest_events("load")
-    for height, after, out in wire.decisions[0].strikes:
-        for seat, line in believed if out else []:
+    for height, after in wire.decisions[0].undoings:
+        for seat, line in believed:
             # The starting state has frame -1, and no strike in the countdown changes it.
             if line["frame"] > max(after, 0) and line["t"] < earliest_entry(wire, height, seat):
-                yield f"seat {seat} believed {line}, and then {out} were struck after frame {after}"
+                yield f"seat {seat} believed {line}, and then a strike went back to frame {after}"
 
 
 def polkas(wire, height, ruling, until):
@@ -150,9 +150,19 @@ def earliest_in_round(wire, height, round, seat):
     return min(earliest_quorum(given_up, quorum, seat), earliest_quorum(prevoted, quorum, seat))
 
 
+def may_have_lost(wire, height, seat, ruling, began, t):
+    """Whether a quorum can have seemed to the seat to have prevoted otherwise in round 0, or to be out of touch."""
+    if height >= len(wire.decisions[0].memberships):
+        return False
+    first = [it for it in votes(wire, height, "prevote") if it.body["round"] == 0 and it.t <= t]
+    against = {it.seat for it in first if it.body["ballot"]["prevote"] != ruling}
+    silent = wire.decisions[0].memberships[height] - surely_in_touch(wire, seat, height, min(began, t), t)
+    return len((against | silent) - {seat}) >= quorum_at(wire, height)
+
+
 @check
 def minds_change_only_by_the_rules(wire):
-    """Rules 3 and 4: against its own precommit only for a polka, and against its own prevote also after D."""
+    """Rules 3 and 4: against its own precommit only for a polka, and against its own prevote also after D or if lost."""
     cast = defaultdict(list)
     for vote in (vote for vote in wire.signed("vote") if vote.body["ballot"] != "give_up" and vote.body["height"]):
         cast[vote.seat, vote.body["height"]].append((vote.body["round"], *codec.variant(vote.body["ballot"]), vote.t))
@@ -163,7 +173,9 @@ def minds_change_only_by_the_rules(wire):
                 earlier = [vote for vote in own if vote[0] < round and vote[1] == kind]
                 for then, _, before, _ in sorted(earlier, key=lambda vote: vote[0])[-1:]:
                     if before != ruling and backed < then:
-                        if kind == "precommit" or t - earliest_in_round(wire, height, round, seat) < D:
+                        began = earliest_in_round(wire, height, round, seat)
+                        is_free = t - began >= D or (then == 0 and may_have_lost(wire, height, seat, before, began, t))
+                        if kind == "precommit" or not is_free:
                             yield f"seat {seat} prevoted {ruling} in round {round}, after a {kind} for {before}"
 
 
@@ -221,10 +233,9 @@ def a_halt_is_kept(wire):
 @check
 def all_who_race_on_had_halted(wire):
     strikes = wire.decisions[0].strikes
-    for turn, (_, after, out) in enumerate(strikes):
-        halted = {
-            s.seat for s in wire.sightings if s.kind == "halt" and s.body["turn"] == turn and s.body["after"] <= after
-        }
+    for turn, (height, after, out) in enumerate(strikes):
+        by = after - wire.decisions[0].rulings[height]["strike"]["kept"]
+        halted = {s.seat for s in wire.sightings if s.kind == "halt" and s.body["turn"] == turn and s.body["after"] <= by}
         struck = out.union(*(seats for _, frame, seats in strikes[:turn] if frame == after))
         if after in wire.roll.frames and (rest := wire.roll.frames[after].racing_on - struck - halted):
             yield f"{rest} had not halted by the strike after frame {after}, and are not struck"
@@ -234,6 +245,8 @@ def all_who_race_on_had_halted(wire):
 def restarted_voters_catch_up_first(wire):
     log = wire.decisions[0]
     for vote in wire.signed("vote") + wire.signed("checkpoint") if not wire.race.named("equivocate") else []:
+        if vote.kind == "vote" and is_a_latecomer(wire, vote.seat, vote.life, vote.body["height"]):
+            continue
         if vote.body["height"] and (log.rulings[0]["start"]["lives"][vote.seat] or "")[:8] != vote.life:
             began = max(start["t"] for start in only(wire.race.traces[vote.seat], "start") if start["t"] < vote.t)
             # A killed process may lose its last lines, or its last datagram be seen after the next has begun.

@@ -225,7 +225,12 @@ def one_ruling_is_decided(wire):
 
 
 def is_a_latecomer(wire: Wire, seat: int, life: str, height: int) -> bool:
+<<<<<<< HEAD
     """Whether that is the roster's life, of a seat that has had no term. It may vote on rulings."""
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    """Whether that is the roster's life, of a seat that has had no term. It may vote on rulings, and needs no state."""
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     has_had_a_term = any(term.height <= height for term in wire.decisions[0].terms[seat])
     return wire.race.roster["first_lives"][seat][:8] == life and not has_had_a_term
 
@@ -299,6 +304,13 @@ def certificates_were_voted(wire):
         for s in reversed(wire.sightings)
         if s.kind == "vote" and s.body["height"] == 0 and "precommit" in s.body["ballot"]
     }
+    # The last state may also be loaded on the precommits for the finish.
+    finished = {
+        (s.seat, last["frame"], last["state"]): s.t
+        for s in reversed(wire.sightings)
+        if s.kind == "vote" and "precommit" in s.body["ballot"] and "end" in s.body["ballot"]["precommit"]
+        if (last := s.body["ballot"]["precommit"]["end"][1]["last"])
+    }
     for seat, event in race.honest_events("checkpoint") + race.honest_events("load"):
         for signer in set(event["signers"]) - {seat}:
             seen = (
@@ -306,6 +318,8 @@ def certificates_were_voted(wire):
                 if event["frame"] == -1
                 else voted.get((signer, event["frame"], event["hash"]), inf)
             )
+            if event["ev"] == "load":
+                seen = min(seen, finished.get((signer, event["frame"], event["hash"]), inf))
             if seen > event["t"]:
                 yield f"seat {seat} had no vote of seat {signer}: {event}"
     digests = {frame: it.digest for frame, it in race.roll.frames.items() if frame in race.history} if race.log else {}

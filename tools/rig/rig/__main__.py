@@ -17,7 +17,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
-from . import cases, known, verdicts
+from . import cases, known, online, verdicts
 from .judge import judge
 from .race import Race
 from .record import OVERLOADED
@@ -52,17 +52,27 @@ def parse_arguments():
     parser.add_argument("skidline", type=Path, nargs="?")
     parser.add_argument("--short", action="store_true", help="run CI's mix")
     parser.add_argument("--only", default="", metavar="REGEX", help="run the cases with this in their name")
+    parser.add_argument("--online", action="store_true", help="run the cases over iroh, ICE and TURN. Needs root")
     parser.add_argument("--races", type=int, default=1, help="of each case")
     parser.add_argument("--seed", type=int, default=1, help="of each case's first race")
+    parser.add_argument("--input-delay", type=int, help="in frames, in place of 6")
+    parser.add_argument("--state-bytes", type=int, help="in place of each case's own")
     parser.add_argument("--at-once", type=int, default=min(30, 2 * os.cpu_count()))
     parser.add_argument("--out", type=Path, help="gets judged.jsonl, and the folder of each race with a surprise")
     parser.add_argument("--keep", action="store_true", help="keep every race's folder")
     parser.add_argument("--list", action="store_true", help="only name the cases")
+<<<<<<< HEAD
     parser.add_argument("--verdicts", type=Path, nargs="+", metavar="JUDGED", help="only renew the journal")
     parser.add_argument("--code", help="for --verdicts: the date and subject of the commit that was raced")
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    parser.add_argument("--verdicts", type=Path, nargs="+", metavar="JUDGED", help="only renew docs/promises.md")
+    parser.add_argument("--code", help="for --verdicts: the date and subject of the commit that was raced")
+=======
+    parser.add_argument("--verdicts", type=Path, nargs="+", metavar="JUDGED", help="only add up these judged.jsonl")
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     args = parser.parse_args()
-    if not (args.list or args.skidline or args.verdicts and args.code):
-        parser.error("give the path of skidline, or --list, or --verdicts with --code")
+    if not (args.list or args.skidline or args.verdicts):
+        parser.error("give the path of skidline, or --list, or --verdicts")
     return args
 
 
@@ -76,13 +86,17 @@ def prepare(out, skidline):
         subprocess.check_call(["cc", "-O2", *library, SOURCES / f"{name}.c", "-ldl"])
 
 
-def run_race(out, name, seed, delay, keep):
+def run_race(out: Path, name: str, seed: int, delay: float, args: argparse.Namespace) -> dict:
     time.sleep(delay)
     folder, case = out / f"{name.split('/')[1]}-{seed}", cases.draw(name, seed)
-    with Race(folder, case) as race:
-        race.run()
+    case.set(**{it: value for it in ("input_delay", "state_bytes") if (value := getattr(args, it)) is not None})
+    if case.way == "udp":
+        with Race(folder, case) as race:
+            race.run()
+    else:
+        online.run(folder, name, seed)
     judged = dict(name=name, seed=seed, **judge(folder, case))
-    if not keep and not known.surprises(judged):
+    if not args.keep and not known.surprises(judged):
         shutil.rmtree(folder)
     return judged
 
@@ -92,7 +106,7 @@ def run_all(jobs, out, args):
     races, failures = [], 0
     with ProcessPoolExecutor(args.at_once) as pool, open(out / "judged.jsonl", "a") as log:
         delays = [0.3 * i if i < args.at_once else 0 for i in range(len(jobs))]
-        running = {pool.submit(run_race, out, *job, delay, args.keep): job for job, delay in zip(jobs, delays)}
+        running = {pool.submit(run_race, out, *job, delay, args): job for job, delay in zip(jobs, delays)}
         for done in as_completed(running):
             if error := done.exception():
                 problems = ["the rig failed: " + "".join(traceback.format_exception(error))]
@@ -112,8 +126,8 @@ def run_all(jobs, out, args):
 def main():
     args = parse_arguments()
     if args.verdicts:
-        return verdicts.renew([json.loads(line) for path in args.verdicts for line in open(path)], args.code)
-    names = [name for name in cases.NAMES if re.search(args.only, name)]
+        return verdicts.tell([json.loads(line) for path in args.verdicts for line in open(path)])
+    names = [name for name in cases.NAMES if re.search(args.only, name) and name.startswith("online") == args.online]
     if args.list:
         return print(*names, sep="\n")
     jobs = SHORT if args.short else [(name, args.seed + i) for i in range(args.races) for name in names]
@@ -125,6 +139,8 @@ def main():
         sys.exit("there is no such case to run")
     out = (args.out or Path(tempfile.mkdtemp(prefix="rig-"))).resolve()
     prepare(out, args.skidline)
+    for name in ("online", "league") if args.online else ():
+        shutil.copy(f"{args.skidline}-{name}", out)
     races, failures = run_all(jobs, out, args)
 
     bugs = Counter(bug for it in races for bug in {known.bug_behind(it["name"], c) for c in it["broken"]} if bug)

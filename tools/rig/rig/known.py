@@ -20,7 +20,7 @@ KNOWN = [
     Known(
         "X3",
         r".*-(all-keep|all-empty|all-at-finish|over-spare|at-launch|at-start-many|at-finish-many|rolling)"
-        r"|.*/p2-(one|at-start|at-finish|quit-kill-back|restart)|.*/rage3-then-crash",
+        r"|.*[/-]p2-(one|at-start|at-finish|quit-kill-back|restart)|.*/rage3-then-crash",
         "P9 no result",
         always=r".*-(all-keep|all-empty|over-spare)",
     ),

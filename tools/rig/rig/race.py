@@ -62,7 +62,7 @@ class Race:
             self.proxy.stdin.close()
             assert self.proxy.wait() == 0, "the proxy failed"
 
-    def run(self):
+    def set_up(self):
         case = self.case
         self.start_proxy()
         for s in case.tmpfs:
@@ -72,17 +72,20 @@ class Race:
             self.run_earlier_race()
         for path in [self.folder, *self.folder.iterdir()] if self.user else ():
             os.chown(path, self.user, -1)
-        steps = sorted((step for step in case.steps if step[1] != "before"), key=lambda step: step[0])
         for _, _, verb, argument in (step for step in case.steps if step[1] == "before"):
             self.do(verb, argument)
         self.waiting = {s: self.spawn(s, "--announce") for s in self.seats}
         self.write_roster("roster.json", self.folder.name, self.waiting.values(), case.start_within)
-        self.moments["launch"] = last_step = time.monotonic()
+        self.moments["launch"] = time.monotonic()
         self.note("launch")
         for s in case.others(case.late):
             self.launch(s)
             time.sleep(case.rng.uniform(0, case.stagger))
 
+    def run(self):
+        self.set_up()
+        case, last_step = self.case, self.moments["launch"]
+        steps = sorted((step for step in case.steps if step[1] != "before"), key=lambda step: step[0])
         while (now := time.monotonic()) < last_step + 2 * case.seconds + 75:
             self.note_starvation()
             is_watching = self.watch_for_moments(now, any(step[1] == "finish" for step in steps))
@@ -130,7 +133,7 @@ class Race:
     # ---- The network
 
     def start_proxy(self):
-        command = ["../proxy", self.net + "0", str(self.case.rng.getrandbits(31)), "proxy.log"]
+        command = ["../proxy", self.net + "0", str(self.case.rng.getrandbits(31)), "proxy.log", str(self.case.n)]
         pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.proxy = subprocess.Popen(command, cwd=self.folder, **pipes)
         assert self.proxy.stdout.readline() == "ready\n"
@@ -164,7 +167,12 @@ class Race:
         case = self.case
         command = self.peer_command(s, f"roster-{s}.json", case.seconds)
         command += f"--trace seat-{s}.jsonl --state-bytes {case.state_bytes} --display-hz {case.hz}".split()
+<<<<<<< HEAD
         command += f"--stick-bits {case.stick_bits} --presses-per-s {case.presses_per_s}".split()
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+        command += ["--input-delay", str(case.input_delay)]
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         preload = "../synclog.so" + " ../shim.so" * (s in case.shimmed)
         env = dict(SKIDLINE_LOG="info", LD_PRELOAD=preload, SHIM=f"shim-{s}")
         env |= dict(SYNCLOG=f"sync-{s}.log", SYNCDELAY=str(case.sync_ms))
@@ -195,8 +203,11 @@ class Race:
         self.signal(s, "kill")
         while s in self.peers and self.peers[s].open_pipes:
             self.listen(0.01)
-        self.machines[s].replace_disk(disk, self.lives[s], self.case.rng)
+        self.replace_disk(s, disk)
         self.follow(s, self.spawn(s), disk)
+
+    def replace_disk(self, s, disk):
+        self.machines[s].replace_disk(disk, self.lives[s], self.case.rng)
 
     def listen(self, timeout):
         for key, _ in self.pipes.select(timeout):
@@ -285,15 +296,30 @@ class Race:
             moments["finish"] = now
         return True
 
+    def traces(self):
+        return self.folder.glob("seat-*.jsonl")
+
     def first_show(self):
+<<<<<<< HEAD
         for path in self.folder.glob("seat-*.jsonl"):
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        for path in self.folder.glob("seat-?.jsonl"):
+=======
+        for path in self.traces():
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             for line in path.read_text().split("\n")[:-1]:
                 if '"show"' in line and line.endswith("}"):
                     return json.loads(line)["t"] / 1e6
 
     def has_finished(self):
         """Whether a seat has certified the last frame, which but for 1 race in 120 is no regular checkpoint."""
+<<<<<<< HEAD
         for path in self.folder.glob("seat-*.jsonl"):
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        for path in self.folder.glob("seat-?.jsonl"):
+=======
+        for path in self.traces():
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             tail = self.tails[path] = self.tails.get(path) or open(path, "rb")
             if any(int(frame) % 120 for frame in CERTIFIED.findall(tail.read())):
                 return True

@@ -18,7 +18,7 @@ use skidline_lab::seed::Seed;
 use skidline_lab::sim::run_many;
 use skidline_terminal::say;
 
-use Source::{Drawn, File, OneThread};
+use Source::{Delay, Drawn, File, OneThread};
 
 #[derive(Parser)]
 struct Args {
@@ -45,6 +45,8 @@ enum Source {
     /// A file in `scenarios/`, on 60 Hz displays, and the same with one thread.
     File(&'static str),
     OneThread(&'static str),
+    /// The same at the input delay that a party or a league would choose.
+    Delay(&'static str, u8),
     /// Networks drawn from the seed, with up to this many wireless seats. Nothing is tuned on them.
     Drawn(usize),
 }
@@ -69,73 +71,78 @@ const fn troubled(source: Source, stall: [f64; 2], lag: f64, limits: &'static [L
 
 const EVERYWHERE: &[Limit] = &[(UploadKbit, WORST, 660.0), (ResultWaitMs, P99, 1000.0)];
 const ROWS: &[Row] = &[
-    steady(File("metro"), [0.03, 0.06], 6.4, &[(UploadKbit, WORST, 325.0)]),
-    steady(File("jitter"), [0.15, 0.4], 14.4, &[(UploadKbit, WORST, 605.0)]),
-    steady(File("world"), [0.1, 0.3], 12.5, &[(UploadKbit, WORST, 490.0)]),
-    steady(File("edge"), [0.15, 0.35], 16.3, &[(UploadKbit, WORST, 490.0)]),
+    steady(File("metro"), [0.03, 0.06], 6.2, &[(UploadKbit, WORST, 311.0)]),
+    steady(File("jitter"), [0.1, 0.2], 12.0, &[(UploadKbit, WORST, 600.0)]),
+    steady(File("world"), [0.1, 0.3], 11.4, &[(UploadKbit, WORST, 430.0)]),
+    steady(File("edge"), [0.15, 0.35], 16.3, &[(UploadKbit, WORST, 405.0)]),
+    steady(Delay("more/city", 2), [0.1, 0.2], 2.5, &[]),
+    steady(Delay("metro", 4), [0.1, 0.2], 4.9, &[]),
+    steady(File("more/adjacent"), [0.1, 0.2], 7.3, &[]),
     steady(OneThread("metro"), [0.03, 0.12], 7.4, &[]),
-    steady(OneThread("jitter"), [0.6, 1.3], 13.7, &[]),
-    steady(OneThread("world"), [0.3, 0.8], 12.1, &[]),
+    steady(OneThread("jitter"), [0.2, 0.5], 11.3, &[]),
+    steady(OneThread("world"), [0.2, 0.5], 10.9, &[]),
     steady(OneThread("edge"), [0.55, 1.6], 15.9, &[]),
-    steady(Drawn(0), [0.14, 1.5], 8.7, &[]),
-    troubled(Drawn(2), [0.9, 6.5], 9.0, &[(BystanderStallPercent, MEDIAN, 0.36)]),
+    steady(Drawn(0), [0.14, 0.8], 7.3, &[]),
+    troubled(Drawn(2), [0.7, 5.0], 7.9, &[(BystanderStallPercent, MEDIAN, 0.36)]),
     troubled(
         File("wifi"),
         [1.0, 2.6],
-        7.8,
+        7.3,
         &[(BystanderStallPercent, MEDIAN, 0.5), (UploadKbit, WORST, 350.0)],
     ),
     troubled(
         File("home"),
-        [1.1, 3.0],
-        7.8,
+        [0.8, 2.0],
+        7.3,
         &[(BystanderStallPercent, MEDIAN, 0.7), (BystanderFreezeMs, MEDIAN, 101.0)],
     ),
-    troubled(File("crash"), [0.23, 0.5], 7.2, &[(FreezeMs, P99, 101.0), (RejoinMs, P99, 1100.0)]),
+    troubled(File("crash"), [0.23, 0.5], 6.4, &[(FreezeMs, P99, 101.0), (RejoinMs, P99, 1100.0)]),
     troubled(
         File("dropout"),
         [0.9, 1.3],
-        13.1,
+        12.2,
         &[(FreezeMs, MEDIAN, 235.0), (FreezeMs, P99, 450.0), (RejoinMs, P99, 1650.0)],
     ),
+    troubled(File("findings/two-crashes-metro"), [1.4, 2.2], 7.6, &[(FreezeMs, MEDIAN, 101.0)]),
+    troubled(File("findings/two-crashes-world"), [9.0, 11.0], 14.1, &[(FreezeMs, MEDIAN, 601.0)]),
     steady(
         File("beyond"),
         [0.25, 1.0],
-        19.0,
-        &[(LagMedianFrames, WORST, 20.1), (UploadKbit, WORST, 500.0)],
+        18.8,
+        &[(LagMedianFrames, WORST, 20.1), (UploadKbit, WORST, 390.0)],
     ),
     troubled(
         File("findings/poor-wifi"),
-        [2.3, 4.5],
-        8.3,
+        [2.0, 4.0],
+        7.8,
         &[
             (BystanderStallPercent, MEDIAN, 0.35),
-            (OutPercent, MEDIAN, 1.4),
+            (OutPercent, MEDIAN, 1.8),
             (OutPercent, P99, 3.5),
-            (PoorLineLagFrames, MEDIAN, 14.1),
+            (PoorLineLagFrames, MEDIAN, 15.1),
         ],
     ),
     troubled(
         File("findings/poor-wifi-world"),
-        [2.2, 8.0],
-        14.5,
-        &[(BystanderStallPercent, MEDIAN, 0.7), (OutPercent, MEDIAN, 0.85), (OutPercent, P99, 3.0)],
+        [2.2, 4.5],
+        13.7,
+        &[(BystanderStallPercent, MEDIAN, 0.8), (OutPercent, MEDIAN, 1.25), (OutPercent, P99, 3.0)],
     ),
     troubled(
         File("findings/blips-world"),
         [1.3, 1.8],
-        13.2,
-        &[(OutPercent, MEDIAN, 3.0), (OutPercent, P99, 3.5)],
+        12.1,
+        &[(OutPercent, MEDIAN, 3.2), (OutPercent, P99, 3.5)],
     ),
     troubled(
         File("more/loner"),
         [0.2, 1.2],
-        9.5,
+        9.1,
         &[(OutPercent, P99, 2.0), (PoorLineLagFrames, WORST, 21.1)],
     ),
-    troubled(File("more/hitch"), [0.43, 0.75], 7.2, &[(FreezeMs, P99, 101.0)]),
-    troubled(File("more/lag-switch"), [1.3, 1.8], 7.9, &[]),
-    steady(File("more/thin-uplink"), [0.15, 0.6], 12.6, &[]),
+    troubled(File("more/hitch"), [0.43, 0.75], 6.6, &[(FreezeMs, P99, 101.0)]),
+    troubled(File("more/lag-switch"), [0.8, 1.0], 6.8, &[]),
+    steady(File("more/thin-uplink"), [0.15, 0.4], 11.6, &[]),
 ];
 
 impl Source {
@@ -143,6 +150,7 @@ impl Source {
         match self {
             File(name) => name.into(),
             OneThread(name) => format!("{name}, one thread"),
+            Delay(name, frames) => format!("{name}, delay {frames}"),
             Drawn(0) => "drawn".into(),
             Drawn(_) => "drawn, wireless".into(),
         }
@@ -156,11 +164,14 @@ impl Source {
         };
         let summary = match self {
             Drawn(wireless) => run_many(races, |race| calm(seed, race, wireless), None, note)?,
-            File(name) | OneThread(name) => {
+            File(name) | OneThread(name) | Delay(name, _) => {
                 let file = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
                 let mut scenario = Scenario::load(Path::new(&file))?;
                 scenario.game.display_hz = 60.0;
                 scenario.game.one_thread = matches!(self, OneThread(_));
+                if let Delay(_, frames) = self {
+                    scenario.config.input_delay = frames;
+                }
                 run_many(races, |race| Plan::new(scenario.clone(), seed.of_race(race)), None, note)?
             }
         };

@@ -2,6 +2,7 @@
 // its game through `user`. No exception may cross the library: the first is kept, and thrown when the call is back.
 
 using System;
+using System.Collections.Generic;
 using System.Runtime.ExceptionServices;
 using System.Runtime.InteropServices;
 using System.Threading;
@@ -23,6 +24,7 @@ namespace Skidline
         [UnmanagedFunctionPointer(C)] delegate byte RankingCall(IntPtr user, void* state, void* seats);
         [UnmanagedFunctionPointer(C)] delegate void StandingsCall(IntPtr user, void* state, void* seats);
         [UnmanagedFunctionPointer(C)] delegate UIntPtr DetailsCall(IntPtr user, void* state, void* tied, void* teams, void* payload);
+        [UnmanagedFunctionPointer(C)] delegate UIntPtr ListCall(IntPtr user, void* state, void* items, UIntPtr room);
         [UnmanagedFunctionPointer(C)] delegate int FinishedCall(IntPtr user, void* state, byte seat);
         [UnmanagedFunctionPointer(C)] delegate void NoticeCall(IntPtr user, RaceEvent* news);
         [UnmanagedFunctionPointer(C)] delegate ulong InputCall(IntPtr user, int frame, byte seat);
@@ -39,6 +41,9 @@ namespace Skidline
             Notice = Pointer<NoticeCall>(Notice),
             Standings = Pointer<StandingsCall>(Standings),
             Details = Pointer<DetailsCall>(Details),
+            Describe = Pointer<ListCall>(Describe),
+            Effects = Pointer<ListCall>(Effects),
+            Release = IntPtr.Zero,
         };
         static readonly IntPtr SendPointer = Pointer<SendCall>(Send), ReceivePointer = Pointer<ReceiveCall>(Receive);
         public static readonly IntPtr InputPointer = Pointer<InputCall>(Input);
@@ -46,7 +51,11 @@ namespace Skidline
         readonly Game game;
         // Read once, since the library's buffers have the sizes that it was told.
         readonly int size, seats;
+        readonly List<ulong> effects = new List<ulong>();
         GCHandle self;
+        // A party's race goes on using its transport, even if the party is disposed of first.
+        readonly Callbacks lender;
+        int users = 1, disposed;
         ExceptionDispatchInfo thrown;
         volatile bool isTold, isSpoiled;
 
@@ -57,17 +66,26 @@ namespace Skidline
         public bool IsSpoiled => isSpoiled;
         public bool IsTold => isTold;
 
-        public Callbacks(Game game)
+        public Callbacks(Game game, Callbacks lender = null)
         {
             this.game = game;
-            size = game.StateSize;
-            seats = game.Seats;
+            size = game?.StateSize ?? 0;
+            seats = game?.Seats ?? 0;
+            this.lender = lender;
+            if (lender != null) Interlocked.Increment(ref lender.users);
             self = GCHandle.Alloc(this);
         }
 
         public void Dispose()
         {
+            if (Interlocked.Exchange(ref disposed, 1) == 0) Release();
+        }
+
+        void Release()
+        {
+            if (Interlocked.Decrement(ref users) > 0) return;
             if (self.IsAllocated) self.Free();
+            lender?.Release();
         }
 
         public Native.Game NativeGame()
@@ -175,6 +193,35 @@ namespace Skidline
             catch (Exception error) { it.Spoil(error); }
             // No payload is this long, so nothing is signed.
             return (UIntPtr)uint.MaxValue;
+        }
+
+        [MonoPInvokeCallback(typeof(ListCall))]
+        static UIntPtr Describe(IntPtr user, void* state, void* text, UIntPtr room)
+        {
+            var it = Of(user);
+            try
+            {
+                var lines = System.Text.Encoding.UTF8.GetBytes(it.game.Describe(it.State(state)));
+                new ReadOnlySpan<byte>(lines).TryCopyTo(new Span<byte>(text, (int)room));
+                return (UIntPtr)lines.Length;
+            }
+            catch (Exception error) { it.Keep(error); }
+            return UIntPtr.Zero;
+        }
+
+        [MonoPInvokeCallback(typeof(ListCall))]
+        static UIntPtr Effects(IntPtr user, void* state, void* ids, UIntPtr room)
+        {
+            var it = Of(user);
+            try
+            {
+                it.effects.Clear();
+                it.game.Effects(it.State(state), it.effects);
+                for (var at = 0; at < Math.Min(it.effects.Count, (int)room); at++) ((ulong*)ids)[at] = it.effects[at];
+                return (UIntPtr)it.effects.Count;
+            }
+            catch (Exception error) { it.Keep(error); }
+            return UIntPtr.Zero;
         }
 
         [MonoPInvokeCallback(typeof(FinishedCall))]

@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 
 namespace Skidline
 {
@@ -17,6 +18,12 @@ namespace Skidline
 
         /// <summary>The name of this build, which must be the roster's "build" if it has one.</summary>
         public virtual string Build => null;
+
+        /// <summary>
+        /// With it, Peer.Dispose never blocks: while the race needs the peer, its physics and any transport go on, on another thread.
+        /// It is off since Unity's API is only for the main thread. Turn it on if they use none of that, and each race has a Game of its own.
+        /// </summary>
+        public virtual bool RunsOnAnyThread => false;
 
         /// <summary>Fills in the state before frame 0, which comes zeroed.</summary>
         public abstract void Start(Span<byte> state);
@@ -42,7 +49,16 @@ namespace Skidline
         /// <summary>This frame is final. After a load it goes on from there, so may skip or repeat.</summary>
         public virtual void Settled(ReadOnlySpan<byte> state, int frame, ReadOnlySpan<SeatInput> inputs) { }
 
+        /// <summary>
+        /// Adds a number for each sound or spark that the frame which led to this state set off: see Peer.Effects.
+        /// It should say what and who, and not where or when.
+        /// </summary>
+        public virtual void Effects(ReadOnlySpan<byte> state, List<ulong> ids) { }
+
         public virtual void Notice(RaceEvent news) { }
+
+        /// <summary>A line of "name = value" for each value in a state, for Race.FindDesync and Race.CheckDeterminism.</summary>
+        public virtual string Describe(ReadOnlySpan<byte> state) => "";
     }
 
     /// <summary>

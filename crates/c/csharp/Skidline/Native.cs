@@ -30,6 +30,9 @@ namespace Skidline
             public ulong Buttons;
             public IntPtr Details;
             public byte* Build;
+            public IntPtr Describe;
+            public IntPtr Effects;
+            public IntPtr Release;
         }
 
         public struct Transport
@@ -48,6 +51,69 @@ namespace Skidline
             public Config* Config;
             public Transport* Transport;
             public byte OneThread;
+            public byte Trace;
+        }
+
+        public struct PartyOptions
+        {
+            public byte* KeyPath;
+            public byte* Name;
+            public byte* Build;
+            public byte* Listen;
+            public byte* ReachedAt;
+            public Config* Config;
+            public Transport* Transport;
+            public uint LoadingWaitMs;
+            public byte Capacity;
+            public byte CupRaces;
+            public byte KeepsInputDelay;
+            public byte* Introducer;
+            public byte* Certificate;
+            public byte HideAddress;
+            public byte Trace;
+        }
+
+        public struct LeagueOptions
+        {
+            public byte* Url;
+            public byte* LeagueKey;
+            public byte* DataPath;
+            public byte* Build;
+            public byte* Certificate;
+            public byte HideAddress;
+            public byte Trace;
+        }
+
+        public struct Entry
+        {
+            public byte* Name;
+            public byte* Mode;
+            public byte* Region;
+            public byte* Token;
+            public byte* FriendsCode;
+            public byte Friends;
+            public byte GoesFar;
+        }
+
+        /// <summary>An array of C strings, until it is disposed of.</summary>
+        public sealed class Texts : IDisposable
+        {
+            readonly GCHandle[] texts;
+            GCHandle list;
+
+            public Texts(string[] items)
+            {
+                texts = Array.ConvertAll(items, it => GCHandle.Alloc(Utf8(it), GCHandleType.Pinned));
+                list = GCHandle.Alloc(Array.ConvertAll(texts, it => it.AddrOfPinnedObject()), GCHandleType.Pinned);
+            }
+
+            public byte** Items => (byte**)list.AddrOfPinnedObject();
+
+            public void Dispose()
+            {
+                list.Free();
+                foreach (var text in texts) text.Free();
+            }
         }
 
         public static byte[] Utf8(string text) => text == null ? null : Encoding.UTF8.GetBytes(text + "\0");
@@ -58,6 +124,25 @@ namespace Skidline
             while (text[length] != 0) length++;
             return Encoding.UTF8.GetString(text, length);
         }
+
+        public delegate Code TextCall(ulong handle, byte* text, UIntPtr size, out UIntPtr needed);
+
+        public static string Text(ulong handle, TextCall call)
+        {
+            for (var size = (UIntPtr)1024; ;)
+            {
+                fixed (byte* text = new byte[(int)size])
+                {
+                    Check(call(handle, text, size, out var needed));
+                    if ((ulong)needed <= (ulong)size) return Text(text);
+                    size = needed;
+                }
+            }
+        }
+
+        public static byte[] Bytes(byte* bytes, int size) => new ReadOnlySpan<byte>(bytes, size).ToArray();
+
+        public static byte Flag(bool flag) => (byte)(flag ? 1 : 0);
 
         public static void Check(Code code)
         {
@@ -71,7 +156,15 @@ namespace Skidline
         public static extern Code skidline_default_config(out Config config);
         [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_check_determinism_v2")]
         public static extern Code skidline_check_determinism(Game* game, uint frames, IntPtr input);
+<<<<<<< HEAD
         [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_v2")]
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        [DllImport(Library, CallingConvention = C)]
+=======
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_find_desync(Game* game, byte** folders, UIntPtr count, byte* text, UIntPtr size, out UIntPtr needed);
+        [DllImport(Library, CallingConvention = C)]
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         public static extern Code skidline_verify(byte[] resultPath, byte[] rosterPath, out Statement statement);
         [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_abandonment_v2")]
         public static extern Code skidline_verify_abandonment(byte[] recordPath, byte[] rosterPath, out Abandoned abandoned);
@@ -89,12 +182,98 @@ namespace Skidline
         public static extern Code skidline_peer_result_json(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_peer_unsaved(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_responsive_config(out Config config);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_peer_effects(ulong peer, Effect* effects, UIntPtr room, out UIntPtr count);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_peer_correction(ulong peer, byte* was, byte* now, UIntPtr size, out int frame);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_peer_proof_json(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_verify_proof(byte[] proofPath, byte[] rosterPath, out Conviction conviction);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_seat(ulong peer, out byte seat);
+<<<<<<< HEAD
         [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_stats_v2")]
         public static extern Code skidline_peer_stats(ulong peer, out Stats stats);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_stats(ulong peer, out Stats stats);
+=======
+        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_stats(ulong peer, out Stats stats);
+        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_summary(ulong peer, out Summary summary);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_reason(ulong peer, byte* text, UIntPtr size);
+        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_holdup(ulong peer, out Holdup holdup);
+        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_finish_unranked(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_leave(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_free(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_abandon(ulong peer);
+
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_host(PartyOptions* options, out ulong party);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_join(PartyOptions* options, byte[] invitation, out ulong party);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_closed_invitation(
+            byte[] name, byte** keys, byte** addresses, UIntPtr count, byte* text, UIntPtr size, out UIntPtr needed);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_invitation(ulong party, byte* text, UIntPtr size, out UIntPtr needed);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_way_back(ulong party, byte* text, UIntPtr size, out UIntPtr needed);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_poll(ulong party, News* news);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_overview(ulong party, Overview* overview);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_last_start(ulong party, Start* start);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_members(ulong party, void* items, UIntPtr room, out UIntPtr count);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_seats(ulong party, void* items, UIntPtr room, out UIntPtr count);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_cup(ulong party, void* items, UIntPtr room, out UIntPtr count);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_send(ulong party, byte place, byte[] bytes, UIntPtr size);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_choose(ulong party, byte[] bytes, UIntPtr size);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_set_settings(ulong party, byte[] bytes, UIntPtr size);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_set_ready(ulong party, byte ready);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_start(ulong party);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_start_without(ulong party, byte** keys, UIntPtr count);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_loaded(ulong party);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_sit_out(ulong party);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_race(ulong party, Game* game, byte[] dataPath, byte oneThread, out ulong peer);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_score(ulong party, ulong peer);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_party_free(ulong party);
+
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_open(LeagueOptions* options, out ulong league);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_queue(ulong league, Entry* entry);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_leave_queue(ulong league);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_poll(ulong league, Bulletin* news);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_player(ulong league, byte* hex);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_call(ulong league, Call* call);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_seats(ulong league, void* items, UIntPtr room, out UIntPtr count);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_race(ulong league, Game* game, Config* config, out ulong peer);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_close(ulong league);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_free(ulong league);
     }
 }

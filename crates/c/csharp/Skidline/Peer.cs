@@ -14,6 +14,8 @@ namespace Skidline
         // far races stall 0.7 to 1.2% at the median (`journal/bugs/costs.md`). Turn it on only for a transport that no
         // other thread may touch.
         public bool OneThread;
+        // Leaves trace.jsonl, at about 1 MB a minute and a hash of each settled state. Turn it on in play tests. See `journal/own-races.md`.
+        public bool Trace;
     }
 
     /// <summary>One player's end of one race. Dispose of it, or the library's thread outlives your code.</summary>
@@ -21,20 +23,39 @@ namespace Skidline
     {
         readonly Callbacks callbacks;
         readonly byte[] previous, current;
+<<<<<<< HEAD
         // Both change under a lock on `callbacks`, which is never held over a call that waits or calls back.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+        readonly bool runsOnAnyThread;
+        Effect[] effects = new Effect[16];
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         ulong handle;
         Thread leaver;
         volatile bool hasLeft;
 
         /// <summary>Joins a race, or after a crash rejoins it. Refresh straight away.</summary>
-        public Peer(Game game, Options options)
+        public Peer(Game game, Options options) : this(game, options.Transport, null,
+            (Native.Game* its, Native.Transport* transport, out ulong peer) => Join(options, its, transport, out peer)) { }
+
+        internal delegate Code Joining(Native.Game* game, Native.Transport* transport, out ulong peer);
+
+        /// <summary>In a party, the `lender` has its transport.</summary>
+        internal Peer(Game game, ITransport transport, Callbacks lender, Joining join)
         {
             previous = new byte[game.StateSize];
             current = new byte[previous.Length];
-            callbacks = new Callbacks(game) { Transport = options.Transport };
+            callbacks = new Callbacks(game, lender) { Transport = transport };
+            runsOnAnyThread = game.RunsOnAnyThread;
             try
             {
-                callbacks.Check(Join(options, game.Build));
+                var native = callbacks.NativeGame();
+                var own = callbacks.NativeTransport();
+                fixed (byte* build = Native.Utf8(game.Build))
+                {
+                    native.Build = build;
+                    callbacks.Check(join(&native, transport == null ? null : &own, out handle));
+                }
                 Native.Check(Native.skidline_peer_seat(handle, out var seat));
                 Seat = seat;
             }
@@ -47,6 +68,8 @@ namespace Skidline
         }
 
         public int Seat { get; }
+
+        internal ulong Handle => handle;
 
         /// <summary>The state to draw, as of the last refresh.</summary>
         public ReadOnlySpan<byte> Current => current;
@@ -68,6 +91,29 @@ namespace Skidline
             }
         }
 
+        /// <summary>What has become of the game's effects in the last refresh, in order. It is good until the next call.</summary>
+        public ReadOnlySpan<Effect> Effects()
+        {
+            UIntPtr count;
+            fixed (Effect* room = effects) Native.Check(Native.skidline_peer_effects(handle, room, (UIntPtr)effects.Length, out count));
+            if ((int)count <= effects.Length) return new ReadOnlySpan<Effect>(effects, 0, (int)count);
+            effects = new Effect[(int)count];
+            return Effects();
+        }
+
+        /// <summary>
+        /// If the last refresh has rolled back, copies out one frame's state as it was and as it is now, and gives that frame.
+        /// Draw things off by the difference, and let that die away. If not, it gives Race.NoFrame.
+        /// </summary>
+        public int Correction(byte[] was, byte[] now)
+        {
+            fixed (byte* from = was, to = now)
+            {
+                Native.Check(Native.skidline_peer_correction(handle, from, to, (UIntPtr)Math.Min(was.Length, now.Length), out var frame));
+                return frame;
+            }
+        }
+
         /// <summary>Takes the controls between two refreshes, so that a press that is over by the next is not lost.</summary>
         public void ReadControls(ulong input) => Native.Check(Native.skidline_peer_read_controls(handle, input));
 
@@ -84,6 +130,9 @@ namespace Skidline
         /// <summary>The text of this seat's record that the race broke off, once a refresh says Abandoned. Send it likewise.</summary>
         public string AbandonmentJson() => Text(Native.skidline_peer_abandonment_json);
 
+        /// <summary>The text of a proof of cheating that came after the finish, or "". Ask once it is Done, and send it with the result.</summary>
+        public string ProofJson() => Text(Native.skidline_peer_proof_json);
+
         /// <summary>What is not saved and why, a line for each file. Show it whenever a refresh says Unsaved.</summary>
         public string Unsaved() => Text(Native.skidline_peer_unsaved);
 
@@ -91,6 +140,13 @@ namespace Skidline
         {
             Native.Check(Native.skidline_peer_stats(handle, out var stats));
             return stats;
+        }
+
+        /// <summary>How the race has gone for this player so far, small enough to upload.</summary>
+        public Summary Summary()
+        {
+            Native.Check(Native.skidline_peer_summary(handle, out var summary));
+            return summary;
         }
 
         /// <summary>How the race ended, or else what is holding it up. Empty if all is well.</summary>
@@ -111,28 +167,95 @@ namespace Skidline
             hasLeft = true;
         }
 
+<<<<<<< HEAD
         /// <summary>
         /// Before the peer is done, this leaves politely, and blocks while the rest need it: 80 s at most. Once the peer is gone,
         /// it throws what the game or the transport has thrown, unless another call has.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        /// <summary>Before the peer is done, this leaves politely, and blocks while the rest need it: 80 s at most.</summary>
+=======
+        /// <summary>Who is missing and for how long yet, within 2 s of the race's losing its quorum.</summary>
+        public Holdup Holdup()
+        {
+            Native.Check(Native.skidline_peer_holdup(handle, out var holdup));
+            return holdup;
+        }
+
+        /// <summary>
+        /// Leaves, and lets the player drive on alone until Done. That gives no result, and counts as quitting if the others
+        /// raced on: say so first. It throws unless the holdup's LeftMs is 0.
+        /// </summary>
+        public void FinishUnranked() => Native.Check(Native.skidline_peer_finish_unranked(handle));
+
+        /// <summary>
+        /// Before the peer is done, this leaves politely. If the game RunsOnAnyThread, it returns at once: see Leavers.
+        /// If not, it blocks while the rest need the peer, for 80 s at most.
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         /// </summary>
         public void Dispose()
         {
+<<<<<<< HEAD
             End(Ender(IsPolite));
             Thread started;
             lock (callbacks) started = leaver;
             if (started == Thread.CurrentThread) return;
             started?.Join();
             callbacks.ThrowIfUntold();
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            leaver?.Join();
+            if (handle != 0 && !callbacks.HasThrown)
+            {
+                Native.Check(Native.skidline_peer_free(handle));
+                handle = 0;
+            }
+            Abandon();
+=======
+            if (runsOnAnyThread)
+            {
+                DisposeInBackground();
+                return;
+            }
+            leaver?.Join();
+            if (handle != 0 && !callbacks.HasThrown)
+            {
+                Native.Check(Native.skidline_peer_free(handle));
+                handle = 0;
+            }
+            Abandon();
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
 
         /// <summary>
         /// Disposes of it on another thread, where the game's physics and any transport then run. It is a foreground thread, so a
+<<<<<<< HEAD
         /// plain .NET program waits for it before it exits. Dispose waits for it too, and throws what was thrown there.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        /// plain .NET program waits for it before it exits. Dispose waits for it too.
+=======
+        /// plain .NET program waits for it before it exits. Unless the game RunsOnAnyThread, Dispose waits for it too.
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         /// </summary>
         public Thread DisposeInBackground()
         {
+<<<<<<< HEAD
             lock (callbacks)
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            if (leaver != null) return leaver;
+            var peer = handle;
+            if (callbacks.HasThrown) Abandon();
+            else if (peer != 0) Leave();
+            handle = 0;
+            leaver = new Thread(() =>
+=======
+            if (leaver != null) return leaver;
+            var peer = handle;
+            if (callbacks.HasThrown) Abandon();
+            else if (peer != 0) Leave();
+            handle = 0;
+            return leaver = Leavers.Start(() =>
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             {
+<<<<<<< HEAD
                 if (leaver != null) return leaver;
                 var peer = handle;
                 var isPolite = IsPolite;
@@ -148,6 +271,17 @@ namespace Skidline
                 handle = 0;
                 return leaver = thread;
             }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+                Native.skidline_peer_free(peer);
+                callbacks.Dispose();
+            }) { Name = "skidline leaver" };
+            leaver.Start();
+            return leaver;
+=======
+                Native.skidline_peer_free(peer);
+                callbacks.Dispose();
+            });
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
 
         /// <summary>Disposes of it at once, unless it is leaving in the background. The others take that for a crash.</summary>
@@ -179,27 +313,14 @@ namespace Skidline
             return code;
         }
 
-        delegate Code TextCall(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
+        string Text(Native.TextCall call) => Native.Text(handle, call);
 
-        string Text(TextCall call)
+        static Code Join(Options options, Native.Game* game, Native.Transport* transport, out ulong peer)
         {
-            Native.Check(call(handle, null, UIntPtr.Zero, out var size));
-            fixed (byte* text = new byte[(int)size])
-            {
-                Native.Check(call(handle, text, size, out size));
-                return Native.Text(text);
-            }
-        }
-
-        Code Join(Options options, string build)
-        {
-            var game = callbacks.NativeGame();
-            var transport = callbacks.NativeTransport();
             var config = options.Config;
             fixed (byte* key = Native.Utf8(options.KeyPath), roster = Native.Utf8(options.RosterPath),
-                data = Native.Utf8(options.DataPath), listen = Native.Utf8(options.Listen), name = Native.Utf8(build))
+                data = Native.Utf8(options.DataPath), listen = Native.Utf8(options.Listen))
             {
-                game.Build = name;
                 var native = new Native.Options
                 {
                     KeyPath = key,
@@ -207,10 +328,11 @@ namespace Skidline
                     DataPath = data,
                     Listen = listen,
                     Config = &config,
-                    Transport = options.Transport == null ? null : &transport,
-                    OneThread = (byte)(options.OneThread ? 1 : 0),
+                    Transport = transport,
+                    OneThread = Native.Flag(options.OneThread),
+                    Trace = Native.Flag(options.Trace),
                 };
-                return Native.skidline_peer_join(&game, &native, out handle);
+                return Native.skidline_peer_join(game, &native, out peer);
             }
         }
     }

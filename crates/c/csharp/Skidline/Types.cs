@@ -5,7 +5,7 @@ using System.Runtime.InteropServices;
 
 namespace Skidline
 {
-    public enum Code { Ok, BadArgument, BadHandle, Busy, Io, AlreadyOver, Invalid, Broken, OtherBuild, SeatTaken }
+    public enum Code { Ok, BadArgument, BadHandle, Busy, Io, AlreadyOver, Invalid, Broken, OtherBuild, SeatTaken, NotNow }
 
     public enum Status
     {
@@ -45,7 +45,10 @@ namespace Skidline
         public uint QuorumWaitMs;
         public uint UplinkKbit;
         public byte MaxExtraDelay;
+        public Finality Finality;
     }
+
+    public enum Finality : byte { Strict, Trusting, Eager }
 
     public struct Refresh
     {
@@ -55,6 +58,22 @@ namespace Skidline
         [MarshalAs(UnmanagedType.U1)] public bool Done;
         [MarshalAs(UnmanagedType.U1)] public bool Unsaved;
         [MarshalAs(UnmanagedType.U1)] public bool Abandoned;
+    }
+
+    public enum Stage { Predicted, Confirmed, Cancelled }
+
+    public struct Effect
+    {
+        public ulong Id;
+        public int Frame;
+        public Stage Stage;
+    }
+
+    public struct Conviction
+    {
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] byte[] cheated;
+
+        public bool HasCheated(int seat) => cheated[seat] != 0;
     }
 
     public struct LinkStats
@@ -123,10 +142,35 @@ namespace Skidline
         public bool WasInTouch(int seat) => inTouch[seat] != 0;
     }
 
+    /// <summary>Whom a race that can't go on is waiting for. LeftMs is -1 if it is not held up, and 0 once their window has passed.</summary>
+    [StructLayout(LayoutKind.Sequential)]
+    public struct Holdup
+    {
+        public int LeftMs;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] byte[] missing;
+
+        public bool IsMissing(int seat) => missing[seat] != 0;
+    }
+
     public sealed class SkidlineException : Exception
     {
         public Code Code { get; }
 
         internal SkidlineException(Code code, string message) : base(message) { Code = code; }
+    }
+
+    public struct Summary
+    {
+        public uint Frames;
+        public uint StalledFrames;
+        public uint Freezes;
+        public uint LongestFreezeMs;
+        public uint LagMs;
+        public uint Rollbacks;
+        public uint DroppedInputs;
+        public uint LossPerMille;
+        public uint RelayedLinks;
+        public uint Rejoins;
+        public uint Desyncs;
     }
 }

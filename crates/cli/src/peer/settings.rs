@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use skidline_lab::scenario::{GameSpec, Scenario};
+use skidline_lab::scenario::{ConfigSpec, GameSpec, Scenario};
 use skidline_sync::Config;
 
 #[derive(clap::Args, Serialize, Deserialize)]
@@ -30,6 +30,14 @@ pub struct Settings {
     #[arg(long, default_value_t = 0.0)]
     #[serde(default)]
     display_hz: f64,
+    /// The input delay, in frames. The same on every peer.
+    #[arg(long, default_value_t = usual_delay())]
+    #[serde(default = "usual_delay")]
+    input_delay: u8,
+}
+
+fn usual_delay() -> u8 {
+    Config::default().input_delay
 }
 
 impl Settings {
@@ -38,18 +46,28 @@ impl Settings {
         let Settings { state_bytes, presses_per_s, stick_bits, display_hz, .. } = *self;
         let game =
             GameSpec { state_bytes, presses_per_s, stick_bits, display_hz, ..GameSpec::default() };
-        let scenario = Scenario { seconds: self.seconds.into(), game, ..Scenario::default() };
+        let config = ConfigSpec { input_delay: self.input_delay, ..ConfigSpec::default() };
+        let scenario =
+            Scenario { seconds: self.seconds.into(), game, config, ..Scenario::default() };
         Ok(Scenario::parse(&scenario.to_toml())?)
     }
 
     pub fn config(&self) -> Config {
-        Config { lobby_wait: Duration::from_secs(self.lobby_seconds), ..Config::default() }
+        let lobby_wait = Duration::from_secs(self.lobby_seconds);
+        Config { lobby_wait, input_delay: self.input_delay, ..Config::default() }
     }
 
     /// The flags that give a `peer` these settings.
-    pub fn flags(&self) -> [String; 6] {
-        let Settings { seconds, state_bytes, presses_per_s, stick_bits, lobby_seconds, display_hz } =
-            self;
+    pub fn flags(&self) -> [String; 7] {
+        let Settings {
+            seconds,
+            state_bytes,
+            presses_per_s,
+            stick_bits,
+            lobby_seconds,
+            display_hz,
+            input_delay,
+        } = self;
         [
             format!("--seconds={seconds}"),
             format!("--state-bytes={state_bytes}"),
@@ -57,6 +75,7 @@ impl Settings {
             format!("--stick-bits={stick_bits}"),
             format!("--lobby-seconds={lobby_seconds}"),
             format!("--display-hz={display_hz}"),
+            format!("--input-delay={input_delay}"),
         ]
     }
 }

@@ -9,11 +9,10 @@ use std::time::Duration;
 use skidline_lab::network::{Lane, Network, Queue};
 use skidline_lab::plan::Plan;
 use skidline_lab::record::FaultLine;
+use skidline_launcher::impaired::{Holder, Stamper};
+use skidline_launcher::orders::{FaultLog, Orders};
 use skidline_net::{Arrival, Transport, Udp};
 use skidline_sync::{Seat, Time, Wake};
-
-use crate::impaired::{Holder, Stamper};
-use crate::orders::{FaultLog, Orders};
 
 /// The launcher signals only its children, so this seat has to look for faults of its line itself.
 const READ_FAULTS_EVERY: Duration = Duration::from_millis(15);

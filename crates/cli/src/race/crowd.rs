@@ -9,13 +9,12 @@ use std::time::Duration;
 use std::{fmt, fs};
 
 use anyhow::{Result, anyhow};
-use skidline_grandstand::Report;
 use skidline_lab::plan::Plan;
 use skidline_lab::record::{Record, race_name};
+use skidline_launcher::orders::link_file;
+use skidline_launcher::system::{explain, this_program};
 use skidline_sync::{RaceResult, Seats};
-
-use crate::orders::link_file;
-use crate::system::{explain, this_program};
+use skidline_window::grandstand::Report;
 
 /// How often it looks whether a race has begun.
 const LOOK: Duration = Duration::from_millis(50);

@@ -14,10 +14,9 @@ use anyhow::{Context, Result};
 use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrIn, recvmmsg, sendmmsg};
 use skidline_lab::plan::Plan;
 use skidline_lab::report::Summary;
+use skidline_launcher::system::{bind, cpu_time, die_with, explain, this_program};
 use skidline_sync::{FRAMES_PER_SECOND, USUAL_SEATS};
 use skidline_terminal::say;
-
-use crate::system::{bind, cpu_time, die_with, explain, this_program};
 
 /// One race of bare peers runs for every this many real ones, so that they add little load.
 const RACES_FOR_EACH: usize = 20;

@@ -10,7 +10,9 @@ fn bad_scenarios_and_folders() {
     let bench = Bench::new();
     bench.write("typo.toml", "seconds = 5\n[network]\njiter_ms = 3\n");
     bench.write("range.toml", "seconds = 5\n[network]\nloss = 7\n");
+    bench.write("blank.toml", "\u{feff}\r\n");
     for command in ["race", "sim"] {
+        bench.fails(&format!("{command} blank.toml"), 2, "blank.toml: seconds");
         bench.fails(&format!("{command} typo.toml"), 2, "jiter_ms");
         bench.fails(&format!("{command} range.toml"), 2, "loss");
         bench.fails(&format!("{command} missing.toml"), 2, "missing.toml");

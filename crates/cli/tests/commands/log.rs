@@ -22,7 +22,8 @@ fn log(level: &str, players: usize, fault: &str) -> String {
 fn it_says_why_a_seat_was_dropped_and_suspended() {
     let fault = "kind = 'pause', at_s = 2, for_s = 2";
     let said = log("info", 8, fault);
-    for why in ["seat 1 dropped at", "no juror had it", "seat 1 suspended after", "Readmit seat 1"]
+    for why in
+        ["seat 1 dropped at", "its jury lacked it", "seat 1 suspended after", "Readmit seat 1"]
     {
         assert!(said.lines().any(|line| line.contains(why) && line.contains("me=0")), "{said}");
     }

@@ -53,6 +53,7 @@ fn a_races_rosters_results_and_records_are_checked_alike() {
             "replay a",
             "check a",
             "check b",
+            "report b",
         ]
         .map(|it| bench.ok(it))
     };
@@ -61,6 +62,7 @@ fn a_races_rosters_results_and_records_are_checked_alike() {
         "a/race-0000/roster.json",
         "a/race-0000/scenario.toml",
         "a/race-0000/seat-0.result.json",
+        "b/race-0000/faults.jsonl",
         "b/race-0000/seat-7.abandonment.json",
     ];
     in_each_form(&bench, &files, || assert_eq!(said(), plain));

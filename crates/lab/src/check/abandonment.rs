@@ -4,9 +4,17 @@ use skidline_sync::{Abandoned, Certified, Change, Frame, Seat, Seats};
 
 use super::{Found, ending};
 use crate::evidence::{Evidence, Life, SECOND, Us, quorum, us};
+<<<<<<< HEAD
 use crate::scenario::{FaultKind, Rule};
 use crate::trace::Entry;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use crate::scenario::FaultKind;
+use crate::trace::Entry;
+=======
+use crate::scenario::FaultKind;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use crate::trace::Outcome::{Left, NoQuorum};
+use crate::trace::{Entry, Line};
 
 /// The longest that a player may look at a dead race without a word, unless its rejoin window is longer than usual.
 const TOLD_WITHIN: Us = 15 * SECOND;
@@ -18,6 +26,7 @@ pub fn check(race: &Evidence, found: &mut Found) {
     for seat in race.seats - race.liars {
         let lives = &race.lives[seat];
         lives.iter().for_each(|life| is_told_in_time(race, life, found));
+        lives.iter().for_each(|life| is_told_of_a_freeze(race, life, found));
         match &records[seat] {
             Some(Ok(record)) => is_true(race, seat, record, found),
             Some(Err(problem)) => {
@@ -62,15 +71,41 @@ fn is_told_in_time(race: &Evidence, life: &Life, found: &mut Found) {
     let told = after.iter().find(|line| blockage(&line.entry) == Some(true));
     let from = race.clocks.at(life, life.lines[since].t);
     let until = race.clocks.at(life, told.map_or(ended, |line| line.t));
-    let stops = race.timeliness.faults.iter().filter(|(_, fault)| {
-        fault.seats.contains(life.seat) && matches!(fault.kind, FaultKind::Pause | FaultKind::Hitch)
-    });
-    let stopped: Us = stops.map(|(on, _)| (on.end.min(until) - on.start.max(from)).max(0)).sum();
-    let untold = until - from - stopped;
+    let untold = time_awake(race, life.seat, from, until);
     if untold > TOLD_WITHIN.max(us(race.config.window()) + 5 * SECOND) {
         let what = format_args!("its player was told nothing for {:.1} s", untold as f64 / 1e6);
         found.add(life.seat, life.last_settled(), what);
     }
+}
+
+/// A screen that stops for good in the middle of a race, or at a last frame that no quorum votes on, says why at once. Liars can make it seem to be only behind.
+fn is_told_of_a_freeze(race: &Evidence, life: &Life, found: &mut Found) {
+    let (Some(ended), Some((shown, frame))) = (life.gave_up(), life.shows().last()) else { return };
+    let is_last = |it: &Entry| matches!(it, Entry::Vote { frame: at, .. } if *at == frame);
+    let voters = race.all_lives().filter(|it| it.entries().any(is_last)).map(|it| it.seat);
+    let was_racing = !life.restarted
+        && race.rulings.about(life.seat).next().is_none()
+        && Seats::from_iter(voters).len() < quorum(race.seats - race.rulings.removed());
+    let jumps = race.faults_naming(life.seat).any(|it| it.fault.kind == FaultKind::Clock);
+    let is_warning = |it: &&Line| it.t >= shown && blockage(&it.entry) == Some(true);
+    let told = life.lines.iter().find(is_warning).map_or(ended, |it| it.t);
+    let untold =
+        time_awake(race, life.seat, race.clocks.at(life, shown), race.clocks.at(life, told));
+    let is_owed =
+        was_racing && race.liars.is_empty() && !jumps && life.blocked_since(shown).is_none();
+    if is_owed && untold > 2 * SECOND {
+        let what =
+            format_args!("its screen stood still for {:.1} s without a word", untold as f64 / 1e6);
+        found.add(life.seat, frame, what);
+    }
+}
+
+fn time_awake(race: &Evidence, seat: Seat, from: Us, until: Us) -> Us {
+    let stops = race.timeliness.faults.iter().filter(|(_, fault)| {
+        fault.seats.contains(seat) && matches!(fault.kind, FaultKind::Pause | FaultKind::Hitch)
+    });
+    let stopped: Us = stops.map(|(on, _)| (on.end.min(until) - on.start.max(from)).max(0)).sum();
+    until - from - stopped
 }
 
 /// Liars can complete a certificate in private, so each vote must be right by itself.

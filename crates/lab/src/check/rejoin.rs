@@ -12,6 +12,8 @@ use crate::evidence::{
 use crate::scenario::{FaultKind, Scenario};
 use crate::trace::Entry;
 
+const LONG_FETCH: Us = 10 * SECOND;
+
 pub fn check(race: &Evidence, found: &mut Found) {
     loads(race, found);
     let Some(scenario) = race.scenario else { return };
@@ -25,6 +27,7 @@ pub fn check(race: &Evidence, found: &mut Found) {
         hangs::check(race, scenario, seat, found);
         races_again(race, scenario, seat, found);
         back_after_transfer(race, scenario, seat, found);
+        fetches_once(race, seat, found);
     }
 }
 
@@ -43,6 +46,24 @@ fn loads(race: &Evidence, found: &mut Found) {
                 found.add(life.seat, frame, "loaded a starting state that differs from another's");
             }
         }
+    }
+}
+
+/// However long a fetch takes, the inputs since its snapshot are still to be had, so it is not made again.
+fn fetches_once(race: &Evidence, seat: Seat, found: &mut Found) {
+    let Some(life) = race.lives[seat].last().filter(|_| race.liars.is_empty()) else { return };
+    let calm_from = race.timeliness.faults.iter().map(|(on, _)| on.end).max();
+    let loads = life.before_first_input().lines.iter();
+    let loads = loads.filter_map(|it| Some((race.clocks.at(life, it.t), load(&it.entry)?.frame)));
+    if let [.., (first, _), (second, frame)] = Vec::from_iter(loads)[..]
+        && calm_from < Some(first - LONG_FETCH)
+        && second - first > LONG_FETCH
+    {
+        found.add(
+            seat,
+            frame,
+            "had to fetch another snapshot, as the last came too late to be of use",
+        );
     }
 }
 

@@ -11,9 +11,10 @@ use crate::plan::Plan;
 use crate::scenario::Scenario;
 use crate::seed::Seed;
 use crate::sim;
-use crate::trace::Entry::{self, Checkpoint, End, Input, Load, Settle, Show};
+use crate::trace::Entry;
 use crate::trace::Line;
 use crate::trace::Outcome::{Left, NoQuorum, Removed, Void};
+use skidline_trace::Entry::{Checkpoint, End, Input, Load, Settle, Show};
 
 const WRONG: Hash = skidline_sync::Bytes([7; 32]);
 const BACK_IN_TIME: &str = "kind='kill', seats=[3], at_s=5.0, for_s=9.5";
@@ -256,8 +257,8 @@ fn promise_2_only_several_liars_who_with_the_struck_are_over_half_of_the_members
     assert!(undoing_is_flagged(&[1, 2, 3], "[7]", ""), "one liar is withstood on any network");
     assert!(undoing_is_flagged(&[2, 3], "[6, 7]", ""), "four are only half");
     assert!(!undoing_is_flagged(&[1, 2, 3], "[6, 7]", ""));
-    assert!(!undoing_is_flagged(&[1, 2, 3], "[7]", "config.strict = false"));
-    assert!(undoing_is_flagged(&[2, 3], "[7]", "config.strict = false"));
+    assert!(!undoing_is_flagged(&[1, 2, 3], "[7]", "config.finality = 'trusting'"));
+    assert!(undoing_is_flagged(&[2, 3], "[7]", "config.finality = 'trusting'"));
 }
 
 #[test]
@@ -937,6 +938,25 @@ fn promise_4_twelve_seconds_away_is_too_long_in_the_last_third_too_if_the_race_g
 }
 
 #[test]
+fn promise_4_a_leaver_is_back_only_if_it_quit_after_the_finish_and_its_last_vote_came_in_time() {
+    let flagged = |cut_at_s: f64, quit_at_s: f64, voted_on| {
+        let cut = format!("at_s={cut_at_s:.1}, for_s={:.1}", 40.3 - cut_at_s);
+        let faults = format!(
+            "kind='cut', direction='out', seats=[3], {cut}\nkind='quit', seats=[3], at_s={quit_at_s:.1}"
+        );
+        let mut race = Fixture::new(&faults, &[]).with_keys("config.rejoin_window_s = 20");
+        let lines = race.record.traces.0.iter_mut().flatten();
+        lines.filter(|it| matches!(it.entry, End(_))).for_each(|it| it.t += 1_000_000);
+        let race = race.insert(3, LAST, vec![Entry::Vote { frame: Frame(voted_on), fair: true }]);
+        race.verdict().to_string().contains("yet not removed")
+    };
+    assert!(!flagged(25.0, 40.2, LAST));
+    assert!(flagged(25.0, 40.1, LAST), "it quit before the finish");
+    assert!(flagged(25.0, 40.2, LAST - 10), "it cast no vote on the last frame");
+    assert!(flagged(18.0, 40.2, LAST), "its window was over");
+}
+
+#[test]
 fn promise_4_nobody_is_timed_out_before_the_window_is_over_even_if_it_never_comes_back() {
     // The removal is told at frame 926, which is 10.4 s after 5 s.
     let early = |at_s: f64| {
@@ -1230,6 +1250,10 @@ fn the_limits_follow_the_config() {
     };
     holds(rolled_back(""));
     breaks(rolled_back("config.max_rollback = 1"), "rolled back 2 frames");
+    breaks(
+        rolled_back("config = { max_rollback = 1, finality = 'eager' }"),
+        "rolled back 2 frames",
+    );
     breaks(Fixture::calm().with_keys("config.checkpoint_interval = 240"), "is no checkpoint");
     breaks(rejoined().with_keys("config.rejoin_window_s = 4"), "away for 6 s or more");
     let removed =

@@ -43,6 +43,14 @@ impl<'a> Life<'a> {
         self.end.filter(|(_, end)| end.outcome == Outcome::NoQuorum).map(|(t, _)| t)
     }
 
+    /// Since when its player had been told at `t`, without a break, that the race was held up.
+    pub fn blocked_since(&self, t: u64) -> Option<u64> {
+        self.lines.iter().take_while(|it| it.t <= t).fold(None, |since, line| match &line.entry {
+            Entry::Blocked { why } => why.as_ref().map(|_| since.unwrap_or(line.t)),
+            _ => since,
+        })
+    }
+
     pub fn entries(&self) -> impl DoubleEndedIterator<Item = &'a Entry> + use<'a> {
         self.lines.iter().map(|line| &line.entry)
     }
@@ -91,6 +99,18 @@ impl<'a> Life<'a> {
             Entry::Settle { frame, .. } => Some(frame),
             _ => None,
         })
+    }
+
+    /// In microseconds, for each input of the `wanted` frames, from the first `show` on, that was ever shown.
+    pub fn sorted_lags(&self, wanted: impl Fn(Frame) -> bool) -> Vec<u64> {
+        let shows: Vec<_> = self.shows().collect();
+        let lag = |(t, frame, _): (u64, Frame, bool)| {
+            let (shown_t, _) = shows.get(shows.partition_point(|&(_, shown)| shown < frame))?;
+            (t >= shows[0].0 && wanted(frame)).then(|| shown_t.saturating_sub(t))
+        };
+        let mut lags: Vec<_> = self.inputs().filter_map(lag).collect();
+        lags.sort_unstable();
+        lags
     }
 
     /// The time and frame of each `show`.

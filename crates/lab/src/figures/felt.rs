@@ -3,7 +3,7 @@
 use skidline_sync::{Change, Frame, Seat};
 
 use super::display::Display;
-use super::{T, rank, sorted_lags};
+use super::{T, rank};
 use crate::evidence::{Evidence, Life};
 use crate::scenario::FaultKind;
 
@@ -31,7 +31,7 @@ impl Felt {
         let counts =
             |frame| race.history.at(frame).first().is_some_and(|it| it.inputs[seat].is_some());
         let median_lag = |from: Frame| {
-            let lags = |life| sorted_lags(life, |frame| frame >= from && counts(frame));
+            let lags = |life: &Life| life.sorted_lags(|frame| frame >= from && counts(frame));
             let mut lags = Vec::from_iter(lives.iter().flat_map(lags));
             lags.sort_unstable();
             lags.get(rank(lags.len(), 0.5)).map(|&lag| lag as f64 / T)

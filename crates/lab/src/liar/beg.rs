@@ -22,7 +22,7 @@ impl Cheat for Beg {
         }
         let held = PerSeat::from_fn(|seat| (turn.forger.held[seat] - DENIED).max(FIRST_FRAME));
         (report.held, report.need, report.redundancy) =
-            (Held::new(&held), Need::Snapshot, Redundancy::Double);
+            (Held::new(&held), Need::Snapshot, Redundancy::Sometimes);
         report.relays = Relays { needed: turn.forger.all(), standby: turn.forger.all() };
         (report.unanchored, report.heard) = (turn.forger.all(), turn.forger.all());
         letter.parts.push(Part::Digest(held[letter.to], Default::default()));

@@ -4,7 +4,9 @@
 //! every honest disagreement is pushed toward two decisions. Where its own session speaks first,
 //! the victims are shown a rival.
 
-use skidline_sync::wire::{Ballot, Halt, Height, Message, Part, Round, Ruling, Signed, Vote};
+use skidline_sync::wire::{
+    Ballot, Halt, Height, Message, Part, Round, Ruling, Signed, Strike, Vote,
+};
 use skidline_sync::{Frame, Outcome, PerSeat, Seat, Seats, Time, Wake};
 
 use super::forger::vote_in;
@@ -21,12 +23,12 @@ pub(super) struct DoubleVote {
 fn rival(ruling: &Ruling) -> Ruling {
     let mut rival = ruling.clone();
     match &mut rival {
-        Ruling::Strike { after, .. } => *after = *after - 1,
+        Ruling::Strike(Strike { after, .. }) => *after = *after - 1,
         Ruling::Resume { frame, .. } | Ruling::Record { frame, .. } => *frame = *frame + 1,
         Ruling::End(Outcome::Finished { ranking, .. }, _) => ranking.reverse(),
         Ruling::Start { lives, .. } => lives.0.rotate_left(1),
         Ruling::Admit(_) | Ruling::End(..) => {
-            return Ruling::Strike { after: Frame(0), out: Seats::NONE };
+            return Ruling::Strike(Strike::bare(Frame(0), Seats::NONE));
         }
     }
     rival

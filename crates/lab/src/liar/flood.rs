@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use skidline_sync::wire::{Ballot, Certificate, JoinRequest, Message, Part, Ruling, Signed, Vote};
+use skidline_sync::wire::{
+    Ballot, Certificate, JoinRequest, Message, Part, Ruling, Signed, Strike, Vote,
+};
 use skidline_sync::{Bytes, Frame, MAX_DATAGRAM, Seat, Seats, Time, Wake};
 
 use super::{Cheat, Letter, Turn, claims, gossip};
@@ -49,7 +51,7 @@ impl Flood {
         let mut signature = self.bytes::<64>();
         // A scalar in range, or the check would be over before it cost anything.
         signature.0[63] &= 0x0f;
-        let ballot = Ballot::Precommit(Ruling::Strike { after: Frame(0), out: seat.into() });
+        let ballot = Ballot::Precommit(Ruling::Strike(Strike::bare(Frame(0), seat.into())));
         let body = Vote { height: turn.forger.log.height(), round: self.dice.random(), ballot };
         match self.dice.random_range(0..4) {
             0 => claims::counterfeit(seat, signature, turn.forger),

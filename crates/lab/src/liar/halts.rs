@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use skidline_sync::wire::{Ballot, Complaint, Halt, Message, Part, Ruling};
+use skidline_sync::wire::{Ballot, Complaint, Halt, Message, Part, Ruling, Strike};
 use skidline_sync::{Frame, Seat, Seats, Time, Wake};
 
 use super::forger::message_in;
@@ -129,7 +129,8 @@ impl Undo {
                 self.halt = self.halt.max(Some(it.body))
             }
             Message::Vote(it) if self.votes.is_empty() => {
-                if let Ballot::Prevote(strike @ Ruling::Strike { after, .. }) = &it.body.ballot
+                if let Ballot::Prevote(strike @ Ruling::Strike(Strike { after, .. })) =
+                    &it.body.ballot
                     && *after < self.checkpoint
                 {
                     let votes = turn.forger.votes_for(it.body.height, it.body.round, strike);

@@ -29,11 +29,10 @@ pub struct Queue {
 }
 
 impl Queue {
-    pub(super) fn uplink(plan: &Plan, seat: Seat) -> Queue {
-        let own = plan.scenario.seat(seat);
-        let line = match &own.uplink_trace {
+    pub(crate) fn uplink(plan: &Plan, seat: Seat) -> Queue {
+        let line = match &plan.scenario.line(seat).uplink_trace {
             Some(recording) => Line::recorded(recording, plan.seed.dice("recording", seat.index())),
-            None => Line::steady(own.uplink_kbit.unwrap_or(plan.scenario.network.uplink_kbit)),
+            None => Line::steady(plan.scenario.uplink_kbit(seat)),
         };
         Queue::new(plan, seat, Direction::Out, line)
     }
@@ -42,7 +41,7 @@ impl Queue {
     ///
     /// No sender knows what the others send, so this one is the receiver's to evaluate.
     pub fn downlink(plan: &Plan, seat: Seat) -> Option<Queue> {
-        let line = match &plan.scenario.seat(seat).downlink_trace {
+        let line = match &plan.scenario.line(seat).downlink_trace {
             Some(recording) => Line::recorded(recording, plan.seed.dice("recording", seat.index())),
             None => Line::steady(plan.scenario.downlink_kbit(seat)?),
         };

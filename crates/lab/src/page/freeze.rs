@@ -17,6 +17,9 @@ const MOST_NAMED: usize = 3;
 /// How long a fault or a ruling may be from the freeze that it has to do with.
 const NEAR: f64 = 0.5;
 
+/// The frames of its own that a seat may have sent beyond the last that it can decide.
+const SENT_AHEAD: i32 = 12;
+
 /// A time in which one screen showed nothing new.
 #[derive(Clone, Copy)]
 pub struct Freeze<'a> {
@@ -243,7 +246,9 @@ impl Freeze<'_> {
     fn drops(&self, story: &Story, seats: Seats) -> Vec<String> {
         let waits = self.waits();
         let awaited = story.drops.iter().filter(|(seat, frames)| {
-            seats.contains(*seat) && waits.iter().any(|wait| frames.contains(&wait.0))
+            // A seat that is cut off first waits for verdicts on the inputs that it had sent ahead.
+            let first = frames.start - if *seat == self.seat { SENT_AHEAD } else { 0 };
+            seats.contains(*seat) && waits.iter().any(|wait| (first..frames.end).contains(&wait.0))
         });
         awaited.take(MOST_NAMED).map(|(seat, frames)| words::dropped(*seat, frames)).collect()
     }

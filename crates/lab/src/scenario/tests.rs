@@ -75,7 +75,7 @@ fn a_mistake_gets_one_line_that_names_its_key() {
         ("config.rejoin_window_s = 30", "config.rejoin_window_s"),
         ("weight = ", "weight"),
         ("seconds = 6", "seconds"),
-        ("game.state_bytes = 2000000", "game.state_bytes"),
+        ("game.state_bytes = 20000000", "game.state_bytes"),
         ("game.step_us = -1", "game.step_us"),
         ("network.los = 0.1", "network.los"),
         ("network.loss = 1.5", "network.loss"),
@@ -116,6 +116,26 @@ fn a_bad_recording_is_named() {
         std::fs::write(folder.path().join("a.up"), text).unwrap();
         let error = Scenario::parse(EVERY_KEY).unwrap().read_recordings(folder.path()).unwrap_err();
         assert!(error.to_string().starts_with("seat[0].uplink_trace: "), "{error}");
+    }
+}
+
+#[test]
+fn a_shared_line_has_one_owner_and_outlasts_it_in_a_smaller_race() {
+    let parse = |more: &str| Scenario::parse(&format!("seconds = 5\n{more}"));
+    let error = |more| parse(more).unwrap_err().to_string();
+    for table in ["line_of = 1", "line_of = 9", "line_of = 2, queue_ms = 9"] {
+        let error = parse(&format!("seat = [{{ seat = 1, {table} }}]")).unwrap_err().to_string();
+        assert!(error.starts_with("seat[0].line_of: "), "{error}");
+    }
+    let half = "seat = [{ seat = 1, line_of = 2 }]\nfault = [{ kind = 'transfer', seats = [2] }]";
+    assert_eq!(error(half), "fault[0].seats: must name all who share the line");
+    let house = "players = 3
+        seat = [{ seat = 0, uplink_kbit = 700 }, { seat = 1, line_of = 0 }, { seat = 2, line_of = 0 }]";
+    for seed in 0..9 {
+        let two = parse(house).unwrap().among(2, crate::seed::Seed(seed));
+        assert_eq!(two.validate(), Ok(()));
+        let is_on_it = |it| two.uplink_kbit(it) == 700.0 && two.sharers(it).len() == 2;
+        assert!(two.everyone().iter().all(is_on_it));
     }
 }
 

@@ -30,18 +30,39 @@ impl Scenario {
         inside("network", network(&self.network, self.players))?;
         for (index, spec) in self.seats.iter().enumerate() {
             inside(&format!("seat[{index}]"), seat(spec, &self.seats[..index], self.everyone()))?;
+            inside(&format!("seat[{index}]"), self.sharing(spec))?;
         }
         for (index, spec) in self.faults.iter().enumerate() {
             inside(&format!("fault[{index}]"), fault(spec, self.everyone()))?;
+            let sharers: Seats = spec.seats.iter().flat_map(|it| self.sharers(it)).collect();
+            let is_whole = spec.kind != FaultKind::Transfer || sharers == spec.seats;
+            require(
+                &format!("fault[{index}].seats"),
+                is_whole,
+                "must name all who share the line",
+            )?;
         }
         Ok(())
+    }
+
+    fn sharing(&self, spec: &SeatSpec) -> Checked {
+        let Some(owner) = spec.line_of else { return Ok(()) };
+        require("line_of", self.everyone().contains(owner), NO_SUCH_SEAT)?;
+        require(
+            "line_of",
+            self.seat(owner).line_of.is_none(),
+            "names a seat with no line of its own",
+        )?;
+        let has_rate = spec.uplink_kbit.or(spec.downlink_kbit).or(spec.queue_ms).is_some();
+        let has_trace = spec.uplink_trace.is_some() || spec.downlink_trace.is_some();
+        require("line_of", !has_rate && !has_trace, "can't go with a rate, a trace or queue_ms")
     }
 }
 
 fn config(config: &ConfigSpec) -> Checked {
     within("input_delay", config.input_delay.into(), 0.0..=12.0)?;
     within("max_rollback", config.max_rollback.into(), 0.0..=8.0)?;
-    within("max_extra_delay", config.max_extra_delay.into(), 0.0..=10.0)?;
+    within("max_extra_delay", config.max_extra_delay.into(), 0.0..=16.0)?;
     let enough = config.input_delay + config.max_rollback >= 4;
     require("input_delay", enough, "must be at least 4 together with max_rollback")?;
     within("checkpoint_interval", config.checkpoint_interval.into(), 120.0..=600.0)?;
@@ -50,7 +71,7 @@ fn config(config: &ConfigSpec) -> Checked {
 
 fn game(game: &GameSpec) -> Checked {
     within("step_us", game.step_us.into(), STEP_US)?;
-    within("state_bytes", game.state_bytes as f64, 0.0..=1024.0 * 1024.0)?;
+    within("state_bytes", game.state_bytes as f64, 0.0..=15.0 * 1024.0 * 1024.0)?;
     within("stick_bits", game.stick_bits.into(), 0.0..=32.0)?;
     display(game.display_hz)?;
     within("presses_per_s", game.presses_per_s, 0.0..=1000.0)

@@ -178,6 +178,7 @@ impl Process {
         // Datagrams leave before the physics. The order of the rest of a tick's work can't be seen
         // from here, so they wait for all of it.
         let sent = self.busy_until() - self.machine.physics();
+        post.swap_uplink(self.host.seat, &mut self.network);
         for outgoing in self.outbox.drain(..) {
             let (Outgoing { lane, to, .. }, route) = (&outgoing, self.routes[outgoing.to]);
             if let Some(lead) = self.leads[*to] {
@@ -190,6 +191,7 @@ impl Process {
             let at = self.busy_until();
             self.network.send_aside(at, observer(&self.racer, at));
         }
+        post.swap_uplink(self.host.seat, &mut self.network);
         self.leads = PerSeat::from_fn(|it| self.racer.locate(it, Some(self.routes[it].socket())));
         self.wake = tick.wake.unwrap_or(self.wake);
         self.scheduler.delay = self.scheduler.draw();

@@ -6,7 +6,7 @@ use serde::de::value::StrDeserializer;
 use serde::{Deserialize, Deserializer};
 use skidline_sync::{Certified, Change, Frame, Hash, LoadReason, PerSeat, Seat, Why};
 
-use super::{End, Entry, Inputs, Line, Outcome, Ruling, WakeLate};
+use super::{End, Entry, Inputs, Line, Outcome, Ruling, Settings, WakeLate};
 use crate::scenario::Lie;
 
 /// A line that is not in the format.
@@ -58,8 +58,9 @@ fn start_after_tear(row: &[u8]) -> Option<Line> {
 
 /// `None` for an event that this version doesn't know.
 fn parse_line(row: &[u8]) -> Result<Option<Line>, String> {
-    const KNOWN: [&str; 13] = [
+    const KNOWN: [&str; 14] = [
         "start",
+        "settings",
         "input",
         "show",
         "wait",
@@ -95,6 +96,7 @@ struct Fields<'a> {
     #[serde(borrow)]
     ev: Cow<'a, str>,
     clock: Option<String>,
+    settings: Option<Settings>,
     frame: Option<Frame>,
     frames: Option<u32>,
     value: Option<u8>,
@@ -124,6 +126,7 @@ impl Fields<'_> {
         let frame = || needed(self.frame, "frame");
         let entry = match &*self.ev {
             "start" => Entry::Start { clock: self.clock },
+            "settings" => Entry::Settings(needed(self.settings, "settings")?),
             "input" => {
                 Entry::Input { frame: frame()?, value: button(needed(self.value, "value")?)? }
             }

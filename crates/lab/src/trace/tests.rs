@@ -1,4 +1,4 @@
-use skidline_sync::Seats;
+use skidline_sync::{Certified, Frame, Hash, Seats};
 
 use super::*;
 

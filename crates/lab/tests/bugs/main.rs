@@ -34,6 +34,16 @@ fn every_open_race_is_a_row_or_a_known_issue() {
     }
 }
 
+/// R48. It is no row, since the checker flags these races for the result that R22 costs them.
+#[test]
+fn a_race_that_a_quorum_cannot_move_names_who_holds_it_up() {
+    for name in ["restart-beside-a-liar-of-four", "a-restart-loses-its-second-link"] {
+        let reproducer = Reproducer::load(name);
+        let flaw = |index| demand::Demand::ToldWho(0).flaw(&reproducer.run(index));
+        assert_eq!((0..reproducer.seeds).find_map(flaw), None, "{name}");
+    }
+}
+
 fn seeds_asked_for() -> Option<usize> {
     env::var("SEEDS").ok().map(|it| it.parse().unwrap())
 }

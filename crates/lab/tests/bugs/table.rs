@@ -41,6 +41,7 @@ impl Row {
 const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7];
 
 pub const ROWS: &[Row] = &[
+<<<<<<< HEAD
     // No place rests on one peer's word, or on one peer's state.
     row("W205", "quits-while-out-beside-a-liar", &[Removes(1), Last(1)]),
     row("W205", "quits-while-out-beside-a-liar-of-twelve", &[Removes(11), Last(11)]),
@@ -66,6 +67,12 @@ pub const ROWS: &[Row] = &[
     row("R640", "three-of-eleven-just-too-far", &[Races(1, 95), Races(6, 95), Races(8, 95)])
         .slow(4),
     row("R232", "a-stick-and-an-outage-at-40-ms", &[BackWithin(0, 300)]),
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    // These ended with release on holders.
+    row("R8", "downlink-stays-full", &[]),
+    row("C4", "heard-only-by-a-dead-seat", &[]),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     // A seat that comes back from behind a full uplink costs no other an input.
     row(
         "W45",
@@ -274,9 +281,17 @@ pub const ROWS: &[Row] = &[
     row("W26", "winner-dies-after-the-finish", &[Removes(0), Last(0)]),
     row("W26", "two-quitters-seen-by-different-racers", &[ResultFor(&[0])]),
     row("W26", "out-at-the-finish-and-closes-after-it", &[Keeps(&[0]), ResultFor(&[1])]),
+<<<<<<< HEAD
     row("W24", "glitch-and-a-liar-in-a-duel", &[ResultFor(&[0]), Replays(0)]),
     row("W24", "one-hitch-ends-the-reruns", &[ResultFor(&[0]), Replays(0)]),
     row("R904", "a-duel-waits-for-ever", &[ResultFor(&[0, 1]), Replays(0)]),
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    row("W46", "a-quitter-wins-beside-a-liar", &[Removes(4)]),
+    row("W46", "a-quitter-and-a-liar-among-five", &[Removes(4), Last(4)]),
+    row("W46", "two-of-four-accuse-a-seat-that-was-out", &[Keeps(&[3]), ResultFor(&[3])]),
+    row("W46", "a-quitter-a-liar-and-a-slow-seat-among-six", &[Removes(4), Keeps(&[5])]),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     row("W24", "a-glitch-and-no-votes-among-three", &[Races(0, 100), ResultFor(&[0])]),
     row("W24", "last-player-wrong-across-the-last-checkpoint", &[ResultFor(&[2]), Replays(2)]),
     row("W24", "glitch-of-the-last-player", &[ResultFor(&[0]), Replays(0)]),
@@ -298,6 +313,7 @@ pub const ROWS: &[Row] = &[
     row("W24", "last-player-is-wrong-for-a-moment", &[ResultFor(&[0]), Replays(0)]),
     row("W24", "divergent-with-slow-physics-among-three", &[Removes(2)]),
     row("W24", "divergent-watcher-of-three", &[Removes(2)]),
+    row("W24", "divergent-with-slow-physics-among-three", &[Removes(2)]),
     // A snapshot that is loaded stands for no state that was wrong.
     row("W30", "divergent-and-a-little-behind", &[DivergentOutAt(720)]),
     row(
@@ -317,6 +333,7 @@ pub const ROWS: &[Row] = &[
     row("R3", "hung-for-good-and-a-leaver", &[ResultFor(&[2, 4])]),
     row("R3", "leaver-outstays-a-hung-game", &[ResultFor(&[2])]),
     row("R3", "three-hung-games-a-leaver-and-a-cut", &[ResultFor(&[0, 3, 7])]),
+<<<<<<< HEAD
     row("R303", "a-restart-loses-its-second-link", &[ResultFor(&[0]), SettledIsFinal]),
     row("R3", "leavers-just-after-three-games-hang", &[ResultFor(&[0, 3, 7])]),
     row("R227", "a-leave-in-a-long-cut", &[ResultFor(&[1, 2, 3, 4, 5, 6, 7]), Last(0)]),
@@ -358,6 +375,10 @@ pub const ROWS: &[Row] = &[
     row("R272", "a-leaver-goes-deaf-for-a-while", &[OverWithin(20)]),
     row("R48", "restart-beside-a-liar-of-four", &[ToldWho(0), ToldWho(1), ToldWho(3)]).unchecked(),
     row("R48", "two-of-four-restart", &[ToldWho(0), ToldWho(1), ToldWho(2), ToldWho(3)]),
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    row("R3", "a-leaver-beside-three-new-processes", &[ResultFor(&[1, 2])]),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     row("R39", "the-last-player-wins-and-quits", &[ResultFor(&[0])]),
     row("R39", "both-quit-and-one-is-behind", &[ResultFor(&[0])]),
     row("R46", "leavers-go-with-their-record", &[ResultFor(&[0])]),
@@ -375,13 +396,16 @@ pub const ROWS: &[Row] = &[
     row("R6", "nothing-decided", &[Races(0, 75)]),
     row("R6", "bloated-pause", &[AtMost(OutPercent, 20.0)]),
     row("R7", "put-out-once-at-174-ms", &[]),
+    row("R7", "put-out-once-at-180-ms", &[]),
     row("R7", "restarts-earn-the-bench", &[BackWithin(3, 300)]),
     row("R7", "a-frame-late-now-and-then", &[]),
     row("R7", "never-in-time-for-long", &[]),
+    row("R7", "probation-on-a-far-clumpy-line", &[]).slow(20),
     row("R7", "honest-seat-benched", &[]),
     row("R7", "bad-snapshots-fill-a-narrow-line", &[]),
     row("R7", "steady-seat-out-for-the-rest", &[BackWithin(2, 300)]),
     row("R8", "returned-seat-cannot-be-read", &[]),
+    row("R8", "put-out-at-the-start-among-withholders", &[]),
     row("R8", "accusers-and-a-lag-switch", &[]),
     row("R8", "thin-line-among-jitter", &[AtMost(OutPercent, 0.0)]).slow(8),
     row("R8", "three-one-poor-line", &[]),
@@ -397,11 +421,24 @@ pub const ROWS: &[Row] = &[
     row("R8", "late-for-the-far", &[AtMost(OutPercent, 0.0)]),
     row("R8", "backlog-delays-the-steady", &[]),
     row("R8", "crash-just-after-a-return", &[]),
+    row("R10", "relay-behind-a-long-queue", &[]),
     row("R9", "a-lobby-that-says-nothing", &[]),
     row("R9", "three-of-four-start", &[ResultFor(&[0, 1, 2])]),
     row("R23", "two-hung-games-and-a-restart", &[ResultFor(&[0, 3, 4])]),
     row("R23", "hung-game-and-a-leaver", &[ResultFor(&[0])]),
     row("R30", "a-latecomer-and-a-restart", &[ResultFor(&[1, 2, 3])]),
+    row("R80", "a-sleeper-that-quits-denies-the-result", &[ResultFor(&[0, 1])]),
+    row("R81", "a-fetch-of-half-a-minute", &[Races(2, 15)]),
+    row("R90", "restarts-world-shuffled", &[NobodyRemoved, ResultFor(ALL)]),
+    row("R81", "a-fetch-of-over-a-minute", &[Races(2, 15)]).slow(4),
+    row("R48", "a-duellist-that-is-not-heard", &[]),
+    row("R48", "told-late-beside-hung-games", &[ToldWho(0)]).slow(5),
+    row("R48", "two-of-five-games-hang", &[ToldWho(0)]),
+    row("R48", "a-slow-display-is-told-late", &[ToldWho(0)]),
+    row("R48", "games-hang-just-before-the-finish", &[ToldWho(0)]),
+    row("R82", "duellist-leaves-after-the-window", &[OverWithin(18)]),
+    row("R82", "duellist-leaves-a-rival-that-restarted", &[OverWithin(18)]),
+    row("R82", "duellist-leaves-before-its-rival-wakes", &[RecordsFrom(120, 120)]),
     row("R60", "restart-late-in-a-standstill", &[RecordsFrom(1200, 1500)]),
     row("R31", "straggler-completes-old-complaints", &[]),
     row("R31", "old-complaints-and-a-smaller-quorum", &[]),
@@ -410,6 +447,7 @@ pub const ROWS: &[Row] = &[
     row("R34", "all-close-at-the-finish", &[ResultFor(&[1])]),
     row("R25", "restarts-one-at-a-time", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R26", "restart-just-after-a-return", &[ResultFor(&[0, 1, 2, 3])]),
+    row("R22", "restart-hears-only-a-presence", &[ResultFor(&[0, 2, 3])]),
     row("R27", "restart-never-believes", &[ResultFor(&[0, 1])]),
     row("R28", "deaf-and-a-crash", &[ResultFor(&[0, 2, 3])]),
     row("R28", "deaf-and-a-crash-among-three", &[ResultFor(&[0, 2])]),
@@ -434,7 +472,12 @@ pub const ROWS: &[Row] = &[
     row("C4", "delayed-and-then-paused", &[]),
     row("C4", "deaf-while-the-finish-waits", &[ResultFor(&[1, 6])]),
     row("C4", "only-relay-lies", &[]),
+<<<<<<< HEAD
     row("C4", "finish-waits-for-a-seat-that-dies-twice", &[]),
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    row("C4", "unheard-and-quits-after-the-finish", &[Keeps(&[3])]),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     row("C4", "glitch-runs-past-the-finish", &[]),
     row("C4", "return-behind-a-lost-seat", &[]),
     row("C4", "half-restart-while-the-finish-waits", &[]),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use skidline_lab::plan::Plan;
 use skidline_lab::trace::{Entry, Outcome};
-use skidline_sync::{RaceResult, Seats};
+use skidline_sync::{Hash, RaceResult, Seats};
 
 use crate::race::{Race, plans, seat};
 
@@ -77,10 +77,12 @@ fn lost_disks_and_late_starters_do_not_run_the_race_again() {
 }
 
 fn restarts_in_turn_end_with_a_result(name: &str) {
-    for plan in plans(name, 10) {
-        let race = Race::run(&plan);
-        assert_eq!((race.ended(Outcome::Finished), race.removed()), (Seats::USUAL, Seats::NONE));
-    }
+    plans(name, 10).for_each(|plan| ends_with_a_result_for_all(&plan));
+}
+
+fn ends_with_a_result_for_all(plan: &Plan) {
+    let race = Race::run(plan);
+    assert_eq!((race.ended(Outcome::Finished), race.removed()), (Seats::USUAL, Seats::NONE));
 }
 
 #[test]
@@ -91,6 +93,22 @@ fn restarting_all_eight_in_turn_ends_with_a_result_on_one_continent() {
 #[test]
 fn restarting_all_eight_in_turn_ends_with_a_result_across_the_world() {
     restarts_in_turn_end_with_a_result("findings/restarts-world");
+}
+
+/// In some orders the record of one seat's return falls due just as the next asks to be let in.
+#[test]
+fn restarting_all_eight_in_any_order_ends_with_a_result() {
+    let mut plans = Vec::from_iter(plans("findings/restarts-world", 40));
+    for Plan { scenario, seed, .. } in &mut plans {
+        let mut order = Vec::from_iter(Seats::USUAL);
+        order.sort_by_key(|&it| Hash::of(&[seed.0 as u8, it.into()]));
+        scenario.faults.iter_mut().zip(order).for_each(|(fault, it)| fault.seats = it.into());
+    }
+    std::thread::scope(|scope| {
+        for plans in plans.chunks(10) {
+            scope.spawn(|| plans.iter().for_each(ends_with_a_result_for_all));
+        }
+    });
 }
 
 #[test]

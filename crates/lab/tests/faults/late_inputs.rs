@@ -9,25 +9,25 @@ use skidline_sync::{Change, Frame};
 use crate::race::{Race, parts, plan, seat};
 
 #[test]
-fn a_dying_peers_last_inputs_reach_only_one_other_and_count_everywhere() {
-    for heir in [0, 6] {
+fn a_dying_peers_last_inputs_reach_only_two_others_and_count_everywhere() {
+    for heirs in [[0, 1], [6, 7]].map(|it| it.map(seat)) {
         let plan = plan(5, "{ at_s = 2, kind = 'kill', seats = [3] }");
         let (mut to_heir, mut to_rest) = (Frame::START, Frame::START);
         let race = Race::tapped(&plan, |packet| {
             let last_moments = packet.racing_for > Some(Duration::from_millis(1850));
             if packet.from != seat(3) {
                 return Passage::Pass;
-            } else if last_moments && packet.to != seat(heir) {
+            } else if last_moments && !heirs.contains(&packet.to) {
                 return Passage::Drop;
             }
-            let newest = if packet.to == seat(heir) { &mut to_heir } else { &mut to_rest };
+            let newest = if heirs.contains(&packet.to) { &mut to_heir } else { &mut to_rest };
             for part in parts(packet) {
                 let own = crate::rejoining::inputs_in(&part).filter(|&(of, _)| of == seat(3));
                 *newest = own.map_or(*newest, |(_, frame)| frame.max(*newest));
             }
             Passage::Pass
         });
-        assert!(to_heir > to_rest + 6, "the heir alone must have been sent some inputs");
+        assert!(to_heir > to_rest + 6, "the heirs alone must have been sent some inputs");
 
         // The checker has compared every settled input and the depth of every rollback.
         for witness in (0..8).filter(|&witness| witness != 3) {
@@ -41,6 +41,24 @@ fn a_dying_peers_last_inputs_reach_only_one_other_and_count_everywhere() {
             assert!(end > to_rest + 6 && end <= to_heir + 1, "{end}, of {to_rest} to {to_heir}");
             assert_eq!(race.drops(witness, 3), Vec::from_iter((end.0..cut.frame.0).map(Frame)));
             assert_eq!(race.loads(witness), []);
+        }
+    }
+}
+
+#[test]
+fn those_that_reach_only_one_are_dropped_everywhere_or_nowhere() {
+    for heir in [0, 6] {
+        let race = Race::tapped(&plan(5, "{ at_s = 2, kind = 'kill', seats = [3] }"), |packet| {
+            let last_moments = packet.racing_for > Some(Duration::from_millis(1850));
+            let is_lost = last_moments && packet.from == seat(3) && packet.to != seat(heir);
+            if is_lost { Passage::Drop } else { Passage::Pass }
+        });
+        assert!(race.drops(heir, 3)[0] < Frame(120), "it is outvoted");
+        for witness in (0..8).filter(|&witness| witness != 3) {
+            assert_eq!(
+                (race.drops(witness, 3), race.loads(witness)),
+                (race.drops(heir, 3), vec![])
+            );
         }
     }
 }

@@ -3,11 +3,13 @@
 
 mod abandonment;
 mod absence;
+mod big_states;
 mod displays;
 mod divergence;
 mod dropped_inputs;
 mod ending;
 mod findings;
+mod full_lines;
 mod late_inputs;
 mod leaving;
 mod overlaps;

@@ -91,3 +91,33 @@ fn a_line_that_was_spiky_in_earlier_races_stalls_the_others_less() {
     let [unknown, known] = [false, true].map(stall);
     assert!(known < unknown, "{known} and {unknown}");
 }
+
+#[test]
+fn a_seat_whose_route_grows_longer_takes_a_delay_before_it_is_put_out() {
+    let scenario = "seconds = 10
+        game.display_hz = 60
+        network = { delay_ms = [[20]], jitter_ms = 5 }
+        fault = [{ at_s = 3, kind = 'delay', seats = [3], for_s = 5, ms = 120 }]";
+    for seed in 1..=4 {
+        assert!(race(scenario, seed).changes(0, 3).is_empty(), "{seed}");
+    }
+}
+
+#[test]
+fn an_eager_screen_has_less_lag_across_an_ocean_and_settles_nothing_that_is_undone() {
+    let ocean = "seconds = 10
+        network = { region = [0, 0, 0, 0, 1, 1, 1, 1], delay_ms = [[9, 110], [110, 9]] }";
+    let far = |more: &str| race(&format!("{ocean}\n{more}"), 1);
+    let eager = "config.finality = 'eager'\n";
+    let [strict, shown] = ["", eager].map(|it| far(it).figure(Figure::LagMedianFrames));
+    assert!(shown < strict - 1.0, "{shown} against {strict}");
+    let unheard = "fault = [{ at_s = 3, for_s = 2, kind = 'cut', seats = [0], direction = 'out' }]";
+    assert_eq!(far(&format!("{eager}{unheard}")).figure(Figure::UndoneFrames), 0.0);
+}
+
+#[test]
+fn a_seat_whose_only_neighbour_restarts_takes_no_delay() {
+    for plan in plans("holes/a-neighbour-restarts", 10) {
+        assert!(longest_delay(&Race::run(&plan), 0) <= Some(6), "seed {}", plan.seed.0);
+    }
+}

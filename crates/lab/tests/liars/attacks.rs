@@ -115,6 +115,36 @@ fn equivocating_at_the_edge_of_a_term_still_leaves_proof() {
     }
 }
 
+/// Three seats are cut off, from the liar last. So they have its word and acknowledgements, and are struck.
+#[test]
+fn lies_about_what_a_seat_holds_undo_nothing_and_stop_no_strike() {
+    let muted = "{ kind = 'cut', seats = [1, 2, 3], others = [0, 4, 5, 7], at_s = 2, for_s = 4 }";
+    let all = "{ kind = 'cut', seats = [1, 2, 3], at_s = 2.1, for_s = 3.9 }";
+    for (name, network) in [("false_holds", NEAR), ("deny_holds", NEAR), ("deny_holds", FAR)] {
+        let race = Race::run(network, 12, 1, &[&lie(name, ALONE, "at_s = 1"), muted, all]);
+        race.assert_finished_by_all_honest();
+        assert!(race.rulings(Change::Suspend).len() >= 3);
+        assert_eq!(race.report.figures[Figure::UndoneFrames], 0.0);
+    }
+}
+
+/// Two crash while two far seats are off the jury, so it takes a strike. Those two never find the liar in its way.
+#[test]
+fn a_liar_that_keeps_changing_its_halt_stops_no_strike() {
+    let network = "network = { region = [0, 0, 0, 1, 1, 0, 0, 0], \
+        delay_ms = [[25, 150], [150, 25]], jitter_ms = 5 }";
+    let crashes = "{ kind = 'kill', seats = [6, 7], at_s = 2 }";
+    let race = Race::run(network, 4, 1, &[&lie("waver", "[5]", "others = [0, 1, 2]"), crashes]);
+    let removed = race.rulings(Change::Remove).into_iter().map(|it| it.0);
+    assert_eq!((race.cheater(), Vec::from_iter(removed)), (None, vec![seat(6), seat(7)]));
+}
+
+#[test]
+fn acknowledgements_of_cells_that_nobody_has_keep_no_new_process_out() {
+    let race = survived(NEAR, 12, &[&lie("false_holds", "[1, 4]", "at_s = 1"), KILL]);
+    race.assert_back_by(seat(3), 420);
+}
+
 mod known_issues {
     use super::*;
 

@@ -1,4 +1,4 @@
-//! Forks that a liar hides, and work that it makes. `journal/forks.md` tells what each once did.
+//! Forks that a liar hides, and work that it makes. `journal/forks.md` has the reason for each.
 
 use skidline_lab::figures::Figure;
 use skidline_lab::plan::Plan;

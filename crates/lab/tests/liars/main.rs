@@ -149,11 +149,11 @@ fn an_equivocator_never_hands_over_the_proof_itself() {
 #[test]
 fn an_equivocation_at_the_finish_gives_one_outcome_everywhere() {
     let mut voids = 0;
-    for seed in 0..24 {
+    let victims = ["[0]", "[0, 2, 3]", "[5, 7]"];
+    for (seed, others) in (0..24).flat_map(|seed| victims.map(|others| (seed, others))) {
         // The delay moves the proof from before the votes on the result to after them.
         let delay =
             format!("{{ kind = 'delay', seats = [6], at_finish = true, ms = {} }}", seed * 25);
-        let others = ["[0]", "[0, 2, 3]", "[5, 7]"][seed as usize % 3];
         let lie = lie("equivocate", ALONE, &format!("at_finish = true, others = {others}"));
         let race = Race::run(FAR, 2, seed, &[&delay, &lie]);
         race.assert_one_result_at_all_honest();

@@ -1,7 +1,7 @@
 //! The calm: the liar falls silent, all that the living hold is delivered, and every timer runs out.
 
 use itertools::Itertools;
-use skidline_sync::wire::Ruling;
+use skidline_sync::wire::{Ruling, Strike};
 use skidline_sync::{Frame, Seats};
 
 use super::code::{Halts, Progress};
@@ -89,7 +89,7 @@ impl World {
             let strike = self.halts_at(peer, Seats::NONE).strike(&AtHand(peer, &self.streams));
             let (frame, terms) = (peer.history.frame(), peer.returning(peer.history.frame() + 1));
             match strike {
-                Some(Ruling::Strike { after, out })
+                Some(Ruling::Strike(Strike { after, out, .. }))
                     if self.strikers(Seats::NONE, after, out).len() >= case.quorum() =>
                 {
                     Some(Action::Strike(after, out))

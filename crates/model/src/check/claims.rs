@@ -18,10 +18,12 @@ pub enum Claim {
     /// No honest game is given a frame otherwise than any was before. That is so on any network against one liar, from four
     /// seats up, and against more unless they and the seats that are out are over half of the members.
     SettledIsFinal,
-    /// An input is dropped only if every honest juror lacked it.
+    /// An input is dropped only if every honest juror lacked it, but for one on a jury that is more than a quorum.
     HadCounts,
     /// It takes as many jurors' word as a quorum has, or that of all. So a quorum's honest seats are among them.
     ADropTakesAQuorum,
+    /// No strike has an input count that one of its honest voters has seen dropped.
+    DropsStand,
     /// Verdicts alone decide the inputs of seats that have fallen silent.
     NoStrikeIsNeeded,
     /// No honest voter backs a ruling that none of them would have accepted.
@@ -38,7 +40,18 @@ pub enum Claim {
     RulingsStand,
     /// No strike undoes a certificate that a timely seat has believed.
     CertificatesStand,
+<<<<<<< HEAD
     /// A seat that is out at the last frame is removed if its player has quit, and only then.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    /// No record or void has standings that the honest seats call unfair.
+    StandingsAreFair,
+    /// A void loses its standings only if an honest seat has called later ones unfair.
+    LiarsEraseNoStandings,
+    /// A duel comes to no checkpoint that is over two intervals past its standings.
+    StandingsAreFresh,
+    /// A seat that is out at the last frame is removed just if it had quit.
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     OnlyTheQuitterIsLast,
     /// Once the liar is silent and all else is delivered, the race goes on for everyone.
     NoDeadlock,
@@ -86,6 +99,10 @@ pub enum Sight {
     Belief,
     /// A strike undoes what a quorum had voted for.
     VoidCertificate,
+    /// The newest fair standings are out of date.
+    Unfair,
+    /// A duel stops.
+    Stop,
     /// A quorum has blamed an honest seat.
     Debt,
     /// A declared delay brings a deadline forward.
@@ -129,9 +146,10 @@ impl World {
             dropped.iter().all(|seat| {
                 let before = peer.history.before(frame, &AtHand(peer, &self.streams));
                 let before = before.expect("it forgets nothing");
-                let jury = (before.jurors().without(seat) - case.liars).iter();
-                let mut streams = jury.filter_map(|by| Some((by, before.term(by)?)));
-                streams.all(|id| self.streams[&id].lacked.contains(&(seat, frame)))
+                let jury = (before.jury(seat) - case.liars).iter();
+                let streams = jury.filter_map(|by| Some((by, before.term(by)?)));
+                let having = streams.filter(|id| !self.streams[id].lacked.contains(&(seat, frame)));
+                having.count() <= usize::from(before.jury(seat).len() > before.quorum())
             })
         })
     }

@@ -1,12 +1,11 @@
 //! When a frame goes to the game, with any cuts, crashes, restarts and strikes. It has no clocks.
 //!
-//! It runs today's rule, which waits for words, and those of `journal/holders.md` and `journal/drops.md`, which the
-//! library has yet to get. So it decides inputs itself, and leaves the rest to the library's `Roll`, `Lineup` and `Halts`.
+//! Verdicts, holdings, halts and strikes are the library's. Reports, releases and a new process are wired as a node's policy has them.
 //! A ruling is made as soon as a quorum would accept it. Every run without a fork ends in a calm, and must come through.
 
+mod bench;
 mod calm;
 mod dice;
-mod fate;
 mod heir;
 pub mod plots;
 mod process;
@@ -16,14 +15,15 @@ mod world;
 
 use std::ops::Range;
 
-use skidline_sync::wire::Deadlines;
-use skidline_sync::{Seat, Seats};
+use skidline_sync::wire::MOST_HELD;
+use skidline_sync::{PerSeat, Seat, Seats};
 
 use super::sample::{Run, sample};
 use super::{Claim, Findings, code};
 use dice::Dice;
 use signed::{BASE, Step};
 use world::{Opening, World};
+<<<<<<< HEAD
 
 /// How many jurors must lack an input for it to be dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +33,19 @@ pub enum Drops {
     AllButOne,
     Quorum,
 }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use world::World;
+
+/// How many jurors must lack an input for it to be dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Drops {
+    EveryJuror,
+    /// While the jury is larger than a quorum.
+    AllButOne,
+    Quorum,
+}
+=======
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// The rules of a race, and what may happen in it.
 #[derive(Clone, Copy, Debug)]
@@ -40,8 +53,6 @@ pub struct Design {
     seats: usize,
     liars: usize,
     releases_on_holders: bool,
-    spares_poor_lines: bool,
-    drops: Drops,
     /// Whether a liar signs two streams.
     forks: bool,
     /// How far an acknowledgement reaches beyond its word.
@@ -53,14 +64,12 @@ pub struct Design {
 }
 
 impl Design {
-    /// Today's rules, over a few frames.
+    /// Release on words alone, over a few frames.
     pub fn on_words(seats: usize) -> Design {
         Design {
             seats,
             liars: 0,
             releases_on_holders: false,
-            spares_poor_lines: false,
-            drops: Drops::EveryJuror,
             forks: false,
             reach: 2,
             frames: 8,
@@ -68,17 +77,13 @@ impl Design {
         }
     }
 
-    /// Release on holders, with poor lines off the jury. Acknowledgements reach only two frames, so that runs come to that limit.
+    /// Release on holders too. Acknowledgements reach only two frames, so that runs come to that limit.
     pub fn on_holders(seats: usize) -> Design {
-        Design { releases_on_holders: true, spares_poor_lines: true, ..Design::on_words(seats) }
+        Design { releases_on_holders: true, ..Design::on_words(seats) }
     }
 
     pub fn liars(self, liars: usize) -> Design {
         Design { liars, ..self }
-    }
-
-    pub fn drops(self, drops: Drops) -> Design {
-        Design { drops, ..self }
     }
 
     pub fn forking(self) -> Design {
@@ -87,7 +92,7 @@ impl Design {
 
     /// With the real reach of an acknowledgement, and frames enough for drops alone to suspend a seat.
     pub fn at_full_scale(self) -> Design {
-        Design { reach: Deadlines::LONGEST, frames: 100, ..self }
+        Design { reach: MOST_HELD.into(), frames: 100, ..self }
     }
 
     pub fn only(self, claim: Claim) -> Design {
@@ -132,6 +137,30 @@ pub fn silence(design: Design, silent: usize, had: usize) -> Findings {
         let is_through = world.settled_up_to() > BASE + 3;
         world.run.require(Claim::NoDeadlock, is_through);
         world.run.require(Claim::NoStrikeIsNeeded, world.public.log().lineup.turn() == 0);
+        world.run
+    })
+}
+
+/// The last inputs of the first seat reach the second too late, and nobody else. All halt, and only then see it dropped and suspended.
+/// So one halt holds cells that the rest no longer ask for.
+pub fn late_holder(design: Design) -> Findings {
+    sample(design.only, 0..1, |_, run| {
+        let (all, late) = (Seats::first(design.seats), Seats::first(1));
+        let drops = PerSeat::from_fn(|it| if late.contains(it) { 29 } else { 0 });
+        let mut world = World::new(design, Opening { drops, ..Opening::default() }, run);
+        let rest = all - late;
+        for step in [
+            Step::Sign(all.into(), 2),
+            Step::Give(rest, all.into(), 2),
+            Step::Sign(all.into(), 2),
+            Step::Give(late, Seats::first(2).into(), design.frames),
+            Step::Crash(late.into()),
+            Step::Name(late, all.into()),
+            Step::Give(rest, all.into(), 2),
+        ] {
+            world.take(step);
+        }
+        world.calm();
         world.run
     })
 }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use skidline_sync::wire::{JoinRequest, Ruling, Signed, Term, Terms};
-use skidline_sync::{Bytes, Frame, Hash, Life, PerSeat, Seat, Seats, Time};
+use skidline_sync::wire::{self, JoinRequest, Ruling, Signed, Strike, Term, Terms};
+use skidline_sync::{Bytes, Frame, Hash, Life, PerSeat, Roster, Seat, Seats, SecretKey, Time};
 
-use super::code::Halts;
+use super::code::{Halt, Halts, Progress};
 use super::peer::{AtHand, Peer};
 use super::stream::NOTHING;
 use super::world::World;
@@ -31,6 +31,24 @@ pub fn start() -> Ruling {
     }
 }
 
+/// The roster and the log of a race that these seats have started.
+pub fn started(seats: Seats) -> (Roster, wire::Log) {
+    let keys =
+        Vec::from_iter(seats.iter().map(|it| SecretKey::from_seed([it.into(); 32]).public()));
+    let roster =
+        Roster::new("model", &keys, &vec![Life::default(); keys.len()]).expect("the keys differ");
+    let mut log = wire::Log::new(&roster);
+    log.append(entry(&log, start()));
+    (roster, log)
+}
+
+/// The next entry of `log`. Nothing here checks its signatures.
+pub fn entry(log: &wire::Log, ruling: Ruling) -> wire::Entry {
+    let body =
+        wire::Vote { height: log.height(), round: 0, ballot: wire::Ballot::Precommit(ruling) };
+    wire::Entry { body, signatures: Vec::new() }
+}
+
 pub fn admission(seat: Seat, term: Term) -> Ruling {
     let body = JoinRequest { life: Life::default(), term, setup: Hash::default() };
     Ruling::Admit(Signed { seat, body, signature: Bytes([0; 64]) })
@@ -54,9 +72,11 @@ impl World {
     pub fn halts_at(&self, peer: &Peer, liars: Seats) -> Halts<()> {
         let mut halts = peer.halts.clone();
         self.named.iter().for_each(|it| halts.handle_naming(&peer.complaint(it, NOTHING), NAMED));
-        liars.iter().for_each(|by| halts.handle_halt(by, NOTHING));
+        liars.iter().for_each(|by| halts.handle_halt(by, Halt::bare(0, NOTHING)));
         for by in self.halts.present().without(peer.me) {
-            self.halts[by].into_iter().for_each(|after| halts.handle_halt(by, after));
+            self.halts[by]
+                .into_iter()
+                .for_each(|after| halts.handle_halt(by, Halt::bare(0, after)));
         }
         halts
     }
@@ -64,8 +84,12 @@ impl World {
     /// The peers that would strike `out` after a frame.
     pub fn strikers(&self, liars: Seats, after: Frame, out: Seats) -> Seats {
         self.voters(|peer| {
-            peer.halts.is_stopped()
-                && self.halts_at(peer, liars).allow(&AtHand(peer, &self.streams), after, out)
+            let (at_hand, strike) = (AtHand(peer, &self.streams), Strike::bare(after, out));
+            // No halt holds anything here, so any active seat is as short as the next.
+            let short = || at_hand.prospects(after).next()?.ends().iter().next();
+            let allows =
+                |short| self.halts_at(peer, liars).allow(&at_hand, &Strike { short, ..strike });
+            peer.halts.is_stopped() && short().is_some_and(allows)
         })
     }
 
@@ -74,7 +98,7 @@ impl World {
         let held = |id| voters.iter().map(|it| self.peers[&it].held(id)).fold(NOTHING, Frame::max);
         let most = |id| self.passed_on.get(&id).map_or(held(id), |&earlier| held(id).max(earlier));
         self.passed_on = self.streams.keys().map(|&id| (id, most(id))).collect();
-        self.rule(Ruling::Strike { after, out });
+        self.rule(Ruling::Strike(Strike::bare(after, out)));
     }
 
     /// The peers that would let `terms` go on after `frame`.
@@ -120,7 +144,7 @@ impl World {
     fn sign_halt(&mut self, me: Seat) {
         let peer = &self.peers[&me];
         if let Some(after) = peer.halts.due(peer.history.frame(), None) {
-            self.peer_mut(me).halts.handle_halt(me, after);
+            self.peer_mut(me).halts.handle_halt(me, Halt::bare(0, after));
             self.halts[me] = Some(self.halts[me].map_or(after, |earlier| earlier.min(after)));
         }
     }

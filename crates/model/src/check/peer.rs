@@ -6,7 +6,7 @@ use skidline_sync::wire::{Amendment, Cell, Lineup, Mark, Ruling, Term, Terms};
 use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
 use super::Sight;
-use super::code::{Complaint, Evidence, Halts, History, Progress, Roll, Rules, keeps};
+use super::code::{Complaint, Evidence, Halts, History, Progress, Prospect, Roll, Rules, keeps};
 use super::stream::{NOTHING, Stream, StreamId, Streams};
 
 /// A stream that is this many frames behind the peer's own is overdue.
@@ -42,8 +42,8 @@ impl Progress for AtHand<'_> {
         self.0.lineup.floor()
     }
 
-    fn active_after(&self, frame: Frame) -> Option<Seats> {
-        Some(self.0.history.before(frame + 1, self)?.active())
+    fn prospects(&self, frame: Frame) -> impl Iterator<Item = Prospect> {
+        self.0.history.prospects(frame, AtHand(self.0, self.1))
     }
 }
 
@@ -173,7 +173,8 @@ impl Peer {
         if ruling.ends_turn() {
             self.halts.handle_end_of_turn();
         }
-        let undone = self.history.handle_strike(ruling.undoes_after()?);
+        let Ruling::Strike(strike) = ruling else { return None };
+        let undone = self.history.handle_strike(self.history.spared_by(strike)?);
         self.went_back = undone.map(|_| Sight::Undone).or(self.went_back);
         self.go_back(undone)
     }

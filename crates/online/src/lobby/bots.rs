@@ -4,11 +4,11 @@ use std::ffi::OsString;
 use std::process::{Child, Stdio};
 
 use anyhow::{Context, Result};
-use skidline_sync::USUAL_SEATS;
+use skidline_sync::MAX_SEATS;
 
 use crate::detached;
 
-const MOST_IN_A_RACE: usize = USUAL_SEATS - 1;
+const MOST_IN_A_RACE: usize = MAX_SEATS - 1;
 /// Those of the last race may still be seeing it out.
 const MOST_ALIVE: usize = 2 * MOST_IN_A_RACE;
 

@@ -5,7 +5,7 @@ use super::*;
 fn a_guest_that_is_refused_waits_again_only_for_processes_that_had_no_card() {
     let race = tempfile::tempdir().unwrap();
     let [racer, in_the_lobby] = ["guest-1", "guest-2"].map(|it| race.path().join(it));
-    let _held = [&racer, &in_the_lobby].map(|it| lock(it).unwrap().unwrap());
+    let _held = [&racer, &in_the_lobby].map(|it| lock_folder(it).unwrap().unwrap());
     fs::create_dir(racer.join("heat-1")).unwrap();
     fs::write(racer.join("heat-1").join(CARD), "").unwrap();
     // Made beforehand, since a slow disk would not do it in time.
@@ -19,8 +19,15 @@ fn a_guest_that_is_refused_waits_again_only_for_processes_that_had_no_card() {
 fn lost(seats: &[(Option<&str>, u64)]) -> tempfile::TempDir {
     let race = tempfile::tempdir().unwrap();
     let (race_id, build) = Default::default();
-    let card =
-        Card { race: race_id, heat: 1, seconds: 1, build, introducer: None, players: Vec::new() };
+    let card = Card {
+        race: race_id,
+        heat: 1,
+        seconds: 1,
+        build,
+        introducer: None,
+        players: Vec::new(),
+        start: None,
+    };
     for (&(name, second), folder) in seats.iter().zip(numbered(race.path(), "guest")) {
         fs::create_dir_all(folder.join("heat-1")).unwrap();
         let mut file = File::create(folder.join("heat-1").join(CARD)).unwrap();

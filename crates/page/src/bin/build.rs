@@ -2,6 +2,8 @@
 //!
 //! It needs no tool but cargo, and has rustup add the wasm target. With `SKIDLINE_DEBIAN_RUST` set, Debian's
 //! Rust compiles the standard library instead, for a machine that can't fetch a target.
+//!
+//! `cargo page -- FILE.wasm FOLDER` only writes the script that loads some other module, as the guide's tests need.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -16,6 +18,9 @@ use wasm_bindgen_cli_support::Bindgen;
 const WASM: &str = "wasm32-unknown-unknown";
 
 fn main() -> Result<()> {
+    if let [wasm, folder] = &Vec::from_iter(env::args_os().skip(1))[..] {
+        return bind(wasm.as_ref(), folder.as_ref());
+    }
     let here = Path::new(env!("CARGO_MANIFEST_DIR"));
     let target = env::var_os("CARGO_TARGET_DIR").map_or(here.join("../../target"), PathBuf::from);
     let (target, page) = (std::path::absolute(&target)?, target.join("page"));
@@ -24,9 +29,7 @@ fn main() -> Result<()> {
     if page.exists() {
         fs::remove_dir_all(&page)?;
     }
-    let mut bindgen = Bindgen::new();
-    bindgen.input_path(wasm).web(true)?.omit_default_module_path(false).out_name("skidline");
-    bindgen.remove_name_section(true).remove_producers_section(true).generate(&page)?;
+    bind(&wasm, &page)?;
     for file in fs::read_dir(here.join("site"))? {
         let file = file?;
         fs::copy(file.path(), page.join(file.file_name()))?;
@@ -43,6 +46,12 @@ fn main() -> Result<()> {
     let page = page.canonicalize()?;
     println!("{}: {} kB, or {} kB as it is sent", page.display(), plain / 1000, sent / 1000);
     Ok(())
+}
+
+fn bind(wasm: &Path, folder: &Path) -> Result<()> {
+    let mut bindgen = Bindgen::new();
+    bindgen.input_path(wasm).web(true)?.omit_default_module_path(false).out_name("skidline");
+    bindgen.remove_name_section(true).remove_producers_section(true).generate(folder)
 }
 
 fn compile(package: &Path, target: &Path) -> Result<PathBuf> {

@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
+use super::time::FRAME;
+
 /// How a race is run. Every peer must use the same first four values, or it is
 /// [refused](crate::Obstacle::Settings).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,17 +25,34 @@ pub struct Config {
     /// rely on that minute to tell a player who gave up from one who crashed.
     pub quorum_wait: Duration,
     /// The most that this peer may upload, in kbit/s with headers. It uses less if its line can't take it. At least 100.
+    /// With 0, the default, a race takes at most 950, and a big state for a player who rejoins takes up to 8,000 of a fast line.
     pub uplink_kbit: u32,
-    /// The most frames that this peer adds to its own input delay while its line is poor. At most 10.
+    /// The most frames that this peer adds to its own input delay while its line is poor. At most 16, and over 10 only behind a queue.
     /// With 0 the delay is fixed, and such a line costs its player late inputs instead.
     pub max_extra_delay: u8,
-    /// Settles a frame only once half of the other members have decided it alike, so that one liar can undo nothing
-    /// on any network. It is on by default, since a settled frame should be final.
+    /// How sure of a frame this peer must be to show it and to settle it.
+    pub finality: Finality,
+}
+
+/// How sure of a frame a peer must be. Each may have its own, and risks only its own screen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Finality {
+    /// It settles a frame once over half of the members have it, so that one liar can undo nothing on any network.
+    /// It shows at most `max_rollback` frames more.
+    #[default]
+    Strict,
+    /// It waits for one member fewer among an even number, which saves up to 5.5 frames of lag between continents.
     ///
-    /// Turned off, it waits for one member fewer among four, six or eight. That saved a frame of lag on `world` and
-    /// six on `edge`, and none on one continent. Crashes and cuts still undo nothing, but one liar with a cut can.
-    /// So turn it off only among friends who are far apart. See `journal/bugs/W4-settled-frames-undone.md`.
-    pub strict: bool,
+    /// It is off since one liar with a cut can then undo a settled frame, though crashes and cuts alone can't.
+    /// Turn it on only among friends who are far apart. See `journal/switches.md` and `journal/bugs/W4-settled-frames-undone.md`.
+    Trusting,
+    /// It settles as strictly, but shows `max_rollback` frames beyond those that it has decided. Its screen then
+    /// waits for no holders, which saves 1 to 6 frames of lag between continents.
+    ///
+    /// It is off since a seat that is cut off, and put out, can have up to 30 more shown frames replaced. So a league's
+    /// race refuses it. Turn it on for friends across an ocean. See `journal/eager.md`.
+    Eager,
 }
 
 impl Default for Config {
@@ -43,26 +64,63 @@ impl Default for Config {
             rejoin_window: Duration::from_secs(10),
             lobby_wait: Duration::from_secs(3),
             quorum_wait: Self::LEAST_PATIENCE,
-            uplink_kbit: 950,
-            max_extra_delay: 10,
-            strict: true,
+            uplink_kbit: 0,
+            max_extra_delay: Self::MOST_EXTRA_DELAY,
+            finality: Finality::Strict,
         }
     }
 }
 
 impl Config {
+    /// No input delay, and up to 8 frames of rollback: six frames less lag than the default.
+    ///
+    /// It is not the default since rivals are then drawn on guesses, and a refresh may run the physics nine times. Use it for a game
+    /// that is steered by feel, with the view's `effects` and `correction` to hide the rollbacks. See `journal/responsive.md`.
+    pub fn responsive() -> Config {
+        Config { input_delay: 0, max_rollback: 8, ..Config::default() }
+    }
+
     /// No honest seat has more, so no more is believed of a mark.
     #[doc(hidden)]
-    pub const MOST_EXTRA_DELAY: u8 = 10;
+    pub const MOST_EXTRA_DELAY: u8 = 16;
 
     /// No peer gives up sooner, whatever its settings.
     #[doc(hidden)]
     pub const LEAST_PATIENCE: Duration = Duration::from_secs(60);
 
+    /// The most frames that are ever shown beyond the settled one.
+    #[doc(hidden)]
+    pub fn most_unsettled(&self) -> u8 {
+        self.max_rollback.saturating_add(if self.finality == Finality::Eager { 30 } else { 0 })
+    }
+
     /// The frames from signing an input to the last moment at which it stalls nobody.
     #[doc(hidden)]
     pub fn allowance(&self) -> i32 {
         i32::from(self.input_delay) + i32::from(self.max_rollback)
+    }
+
+    /// The input delay for a race whose seats `a` and `b` are `round_trips[a][b]` apart: the least that the
+    /// network keeps up with, and never more than this one's. Whoever makes the roster calls it, and tells every peer.
+    ///
+    /// Give the shortest of several round trips. The longer of a pair's two figures counts. With a pair missing,
+    /// the delay stays as it is. By default one city gets 2 frames, one continent 4, and anything wider 6.
+    pub fn input_delay_for(&self, round_trips: &[Vec<Duration>]) -> u8 {
+        // For jitter, a lost datagram, and the wait for a beat at each of two hops.
+        const SLACK: u128 = 3;
+        let seats = round_trips.len();
+        if round_trips.iter().any(|row| row.len() != seats) {
+            return self.input_delay;
+        }
+        let way = |a: usize, b: usize| {
+            if a == b { 0 } else { round_trips[a][b].max(round_trips[b][a]).as_micros() / 2 }
+        };
+        // A seat can use an input once it has heard that over half of the seats hold it.
+        let wait = |from, to| middle((0..seats).map(|by| way(from, by) + way(by, to)));
+        // Farther seats than the middle one make up the rest by their own cushion.
+        let usual = middle((0..seats).filter_map(|to| (0..seats).map(|from| wait(from, to)).max()));
+        let allowance = usual.div_ceil(FRAME.as_micros()).max(1) + SLACK;
+        allowance.saturating_sub(self.max_rollback.into()).min(self.input_delay.into()) as u8
     }
 
     /// What is wrong with it, if anything.
@@ -83,11 +141,21 @@ impl Config {
         } else if self.lobby_wait > self.quorum_wait - Duration::from_secs(5) {
             Some("lobby_wait is not 5 s under quorum_wait, after which the lobby is given up")
         } else if self.max_extra_delay > Self::MOST_EXTRA_DELAY {
-            Some("max_extra_delay is over 10 frames")
-        } else if self.uplink_kbit < 100 {
+            Some("max_extra_delay is over 16 frames")
+        } else if (1..100).contains(&self.uplink_kbit) {
             Some("uplink_kbit is under 100")
         } else {
             None
         }
     }
 }
+
+/// The least that over half of the values are within.
+fn middle(values: impl Iterator<Item = u128>) -> u128 {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests;

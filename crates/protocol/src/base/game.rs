@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Details, Divergence, Frame, Hash, Obstacle, Seat, Seats, Time};
+use crate::{Details, Divergence, Fields, Frame, Hash, Obstacle, Seat, Seats, Time};
 
 /// What one player does in one frame: anything that fits 64 bits.
 ///
@@ -95,6 +95,7 @@ pub trait Game {
     /// Appends the state to `out`. Equal states must give equal bytes: they are hashed and compared.
     fn save(&self, state: &Self::State, out: &mut Vec<u8>);
 
+<<<<<<< HEAD
     /// [`save`](Game::save), as it was under an earlier version of the `protocol`, for the replay of such a race.
     /// Only a game whose encoding has changed with the library's needs it.
     fn save_for(&self, _protocol: u32, state: &Self::State, out: &mut Vec<u8>) {
@@ -106,7 +107,17 @@ pub trait Game {
     fn save_effects(&self, _state: &Self::State, _out: &mut Vec<u8>) {}
 
     /// The reverse of [`save`](Game::save). Only ever given bytes that a quorum has certified, or that this game saved.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    /// The reverse of [`save`](Game::save). Only ever given bytes that a quorum has certified, or that this game saved.
+=======
+    /// The reverse of [`save`](Game::save). In a race it is only given bytes that a quorum has certified, or that this game saved.
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     fn load(&self, bytes: &[u8]) -> Option<Self::State>;
+
+    /// Names the values in a state, so that a desync is told in fields and not in bytes. No race calls it.
+    ///
+    /// For a state that has serde's `Serialize`, it is `fields.add("", state)`.
+    fn describe(&self, _state: &Self::State, _fields: &mut Fields) {}
 
     /// Every seat, winner first, once the race is over; `None` until then. Any other list is a [`BadRanking`](crate::BadRanking).
     fn ranking(&self, state: &Self::State) -> Option<Vec<Seat>>;
@@ -135,6 +146,11 @@ pub trait Game {
     /// Called for every frame in order, except that after [`Event::Loaded`] it goes on from there,
     /// which may skip frames or repeat some: play no sounds for a frame that has had them.
     fn settled(&mut self, _frame: Frame, _inputs: &[Option<Self::Input>], _state: &Self::State) {}
+
+    /// Appends a number for each sound or spark that the frame which led to `state` set off. The view tells of each as soon as it is
+    /// shown, and again when it is confirmed or cancelled. The same number in a frame that was simulated again is the same effect,
+    /// so it should say what and who, and not where or when.
+    fn effects(&self, _state: &Self::State, _effects: &mut Vec<u64>) {}
 
     /// Something happened that a game may want to show or record.
     fn notice(&mut self, _event: Event<Self::Input>) {}

@@ -1,6 +1,7 @@
 //! What can keep a race from a result, in terms that a game can show.
 
 use std::fmt;
+use std::time::Duration;
 
 use crate::{Frame, Seats};
 
@@ -17,6 +18,8 @@ pub enum Obstacle {
     },
     /// These seats are out of touch, and the rest are no quorum.
     Absent(Seats),
+    /// A quorum is in touch, but its frames stand still, or its finish is not signed, for want of these seats.
+    Stuck(Seats),
     /// This process restarted or came late, and too few others are in touch to admit it.
     NotAdmitted,
     /// This seat was launched again, and the later process has it. This one ends, and the race goes on.
@@ -33,6 +36,27 @@ pub enum Obstacle {
     /// The same, for want of these seats as far as this peer can tell. It is no proof that they are at fault.
     Stuck(Seats),
 }
+
+/// A race that has begun and can't go on: whom it waits for, as far as this peer can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holdup {
+    /// The seats that are missing. There may be none, if all are there and agree on nothing.
+    pub missing: Seats,
+    /// What is left of their [window](crate::Config::rejoin_window). The race still goes on if they come later.
+    pub time_left: Duration,
+}
+
+impl Holdup {
+    /// Whether the window has passed. The player may then wait on, leave at once, or finish unranked.
+    pub fn is_overdue(self) -> bool {
+        self.time_left.is_zero()
+    }
+}
+
+/// A race can't be finished unranked unless its [`Holdup`] is overdue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a race can be finished unranked only once it has been held up for a whole rejoin window")]
+pub struct NotOverdue;
 
 /// Something that every peer must have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +84,12 @@ impl fmt::Display for Obstacle {
                 write!(f, "{setting} differs from that of").map(|()| seats)
             }
             Obstacle::Absent(seats) => write!(f, "no quorum without").map(|()| seats),
+<<<<<<< HEAD
             Obstacle::Stuck(seats) => write!(f, "the race is waiting for").map(|()| seats),
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+            Obstacle::Stuck(seats) => write!(f, "the race can't go on without").map(|()| seats),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             Obstacle::Diverged { frame, seats } => {
                 write!(f, "the state at frame {frame} differs from that of").map(|()| seats)
             }

@@ -2,8 +2,10 @@
 
 use std::fmt;
 
+use chacha20::ChaCha20Rng;
+use chacha20::rand_core::SeedableRng;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{SigningKey, VerificationKey};
+use ed25519_zebra::{SigningKey, VerificationKey, batch};
 use serde::{Deserialize, Serialize, Serializer};
 use sha2::{Digest, Sha512};
 
@@ -110,11 +112,20 @@ impl Roster {
         keys: &[PublicKey],
         first_lives: &[Life],
     ) -> Result<Roster, RosterError> {
-        Roster::of_keys(race.into(), keys)?.with_first_lives(first_lives)
+        Roster::of_keys(race.into(), keys, false)?.with_first_lives(first_lives)
     }
 
-    fn of_keys(race: String, keys: &[PublicKey]) -> Result<Roster, RosterError> {
-        if !(2..=MAX_SEATS).contains(&keys.len()) {
+    /// The roster of a player who races alone, and whose result is so only its own word. In JSON it has `"alone": true`.
+    pub fn alone(
+        race: impl Into<String>,
+        key: PublicKey,
+        life: Life,
+    ) -> Result<Roster, RosterError> {
+        Roster::of_keys(race.into(), &[key], true)?.with_first_lives(&[life])
+    }
+
+    fn of_keys(race: String, keys: &[PublicKey], alone: bool) -> Result<Roster, RosterError> {
+        if !(if alone { 1..=1 } else { 2..=MAX_SEATS }).contains(&keys.len()) {
             return Err(RosterError::Size(keys.len()));
         }
         let check = |(seat, key): (usize, &PublicKey)| {
@@ -217,6 +228,20 @@ impl Roster {
         let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
         self.keys.get(seat.index()).is_some_and(|key| key.verify(&signature, message).is_ok())
     }
+
+    /// Whether each is [signed](Self::signed), for less work. By ZIP-215 a batch takes just what single checks do.
+    pub(crate) fn signed_all(&self, all: impl Iterator<Item = (Seat, Vec<u8>, Signature)>) -> bool {
+        let mut batch = batch::Verifier::new();
+        // The batch's weights come from all that is in it, so nobody can make two forgeries that cancel.
+        let mut seed = blake3::Hasher::new();
+        for (seat, message, signature) in all {
+            let Some(key) = self.key(seat) else { return false };
+            seed.update(&key.0).update(&signature.0);
+            seed.update(&(message.len() as u64).to_le_bytes()).update(&message);
+            batch.queue((key.0.into(), signature.0.into(), &message));
+        }
+        batch.verify(ChaCha20Rng::from_seed(seed.finalize().into())).is_ok()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -231,13 +256,15 @@ struct RosterFile {
     first_lives: Option<Vec<Life>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     start_by: Option<u64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    alone: bool,
 }
 
 impl TryFrom<RosterFile> for Roster {
     type Error = RosterError;
     fn try_from(file: RosterFile) -> Result<Roster, RosterError> {
-        let RosterFile { race, keys, protocol, build, first_lives, start_by } = file;
-        let roster = Roster { start_by, protocol, build, ..Roster::of_keys(race, &keys)? };
+        let RosterFile { race, keys, protocol, build, first_lives, start_by, alone } = file;
+        let roster = Roster { start_by, protocol, build, ..Roster::of_keys(race, &keys, alone)? };
         match first_lives {
             Some(lives) => roster.with_first_lives(&lives),
             None => Ok(roster),
@@ -256,6 +283,7 @@ impl Serialize for Roster {
             start_by: self.start_by.filter(|_| is_text),
             protocol: self.protocol.filter(|_| is_text),
             build: self.build.clone().filter(|_| is_text),
+            alone: is_text && self.keys.len() == 1,
         };
         file.serialize(serializer)
     }

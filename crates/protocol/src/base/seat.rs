@@ -221,6 +221,7 @@ pub struct PerSeat<T>(pub [T; MAX_SEATS]);
 
 impl<T> PerSeat<T> {
     /// Makes each seat's value with `make`.
+    #[inline]
     pub fn from_fn(mut make: impl FnMut(Seat) -> T) -> PerSeat<T> {
         PerSeat(std::array::from_fn(|index| make(Seat(index as u8))))
     }

@@ -2,6 +2,9 @@
 
 use crate::{BadRanking, PROTOCOL_VERSION, Roster};
 
+/// The most that a game's [saved](crate::Game::save) state may take: 16 MiB. A player who rejoins has to fetch all of it.
+pub const MAX_STATE_BYTES: usize = 16 << 20;
+
 /// Why a session could not be made.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SetupError {
@@ -18,6 +21,12 @@ pub enum SetupError {
     /// A value of `Setup::config` is out of its range.
     #[error("bad settings: {0}")]
     Config(&'static str),
+    /// The game's starting state is over [`MAX_STATE_BYTES`].
+    #[error(
+        "the game's saved state takes {0} bytes, and the limit is {MAX_STATE_BYTES}: a player who dropped out could \
+         not fetch it in time. Save only what changes in a race"
+    )]
+    StateTooBig(usize),
     /// The [teams](crate::Details::teams) of the game's starting state don't fit the roster.
     #[error(transparent)]
     Teams(BadRanking),

@@ -145,7 +145,7 @@ pub struct Now {
 }
 
 /// Counts the beats of the race clock, which go on while its frame stands still. It wraps.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Beat(u32);
 
 impl Beat {

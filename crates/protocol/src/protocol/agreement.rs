@@ -5,7 +5,7 @@
 //! is a *polka*, a peer that sees one for its round precommits, and a quorum of precommits decides.
 //!
 //! Two quorums share only two seats, so two liars can be in both. Against those, **nobody decides
-//! while a dissent may still be on its way**. `docs/protocol.md` has the argument, and the names of
+//! while a dissent may still be on its way**. `docs/argument.md` has the argument, and the names of
 //! the invariants that are used here.
 //!
 //! There are no signatures here. `S` stands for one that the caller has checked.
@@ -79,6 +79,8 @@ pub struct Agreement<V, S> {
     /// Since when in this round this peer has had a proposal, or known a polka.
     under_way: Option<Time>,
     prevotes: Votes<V, S>,
+    /// Those of round 0.
+    first_prevotes: PerSeat<Option<V>>,
     precommits: Votes<V, S>,
     given_up: PerSeat<Option<Round>>,
     /// The first polka of each round, and at most one *rival*, which is for another value.
@@ -97,6 +99,7 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
             entered: Time(0),
             under_way: None,
             prevotes: PerSeat::from_fn(|_| None),
+            first_prevotes: PerSeat::from_fn(|_| None),
             precommits: PerSeat::from_fn(|_| None),
             given_up: PerSeat::default(),
             polkas: BTreeMap::new(),
@@ -126,6 +129,14 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
     /// What each voter has last prevoted.
     pub fn prevoted(&self) -> impl Iterator<Item = &V> {
         self.prevotes.0.iter().flatten().map(|vote| &vote.1)
+    }
+
+    /// Those whose last precommit is for `value`, or while there is none, whose last prevote is.
+    pub fn backers(&self, value: &V) -> Seats {
+        let among = |votes: &Votes<V, S>| {
+            self.voters.filter(|seat| votes[seat].as_ref().is_some_and(|it| it.1 == *value))
+        };
+        Some(among(&self.precommits)).filter(|it| !it.is_empty()).unwrap_or(among(&self.prevotes))
     }
 
     /// The highest round that has a polka, with that and any rival. The caller passes them on.
@@ -160,6 +171,9 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         }
         match ballot {
             Ballot::Prevote(value) => {
+                if round == 0 {
+                    self.first_prevotes[seat] = Some(value.clone());
+                }
                 self.prevotes[seat] = Some((round, value, signature));
                 if let Some(polka) = self.tally(&self.prevotes, seat) {
                     self.record_polka(round, polka, now);
@@ -229,10 +243,18 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
             Some(_) if now - self.entered < self.listening() => return None,
             _ => match self.highest_polkas().next() {
                 Some((_, polka)) => polka.body.clone(),
-                None => opinion.proposal()?,
+                None => self.favourite(opinion).or_else(|| opinion.proposal())?,
             },
         };
-        (self.lock_allows(&value) && self.may_change_to(&value, now)).then_some(value)
+        (self.lock_allows(&value) && self.may_change_to(&value, opinion, now)).then_some(value)
+    }
+
+    /// What most prevoted in round 0, for round 1. They may have to wait before they change, and the rest need not.
+    fn favourite(&self, opinion: &impl Opinion<V>) -> Option<V> {
+        let cast = || self.first_prevotes.0.iter().flatten().filter(|_| self.round == 1);
+        let few = minority(self.voters.len()).max(cast().count() / 2);
+        let commonest = cast().find(|&it| cast().filter(|&other| other == it).count() > few);
+        commonest.filter(|it| opinion.accepts(it)).cloned()
     }
 
     /// Keeps *no dissent unheard*: either no rival can exist, or it has had time to come.
@@ -264,9 +286,21 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
 
     /// Keeps *a decision stays* too: someone may have precommitted this peer's last prevote without
     /// waiting, and that polka may still be on its way.
-    fn may_change_to(&self, value: &V, now: Time) -> bool {
+    fn may_change_to(&self, value: &V, opinion: &impl Opinion<V>, now: Time) -> bool {
         let Some((round, last, _)) = &self.prevotes[self.me] else { return true };
-        last == value || self.is_backed(value, *round) || now - self.entered >= GRACE
+        last == value
+            || self.is_backed(value, *round)
+            || *round == 0 && self.has_lost(last, opinion.in_touch())
+            || now - self.entered >= GRACE
+    }
+
+    /// Whether so few good voters can have prevoted `value` in round 0 that none has precommitted it without waiting.
+    fn has_lost(&self, value: &V, in_touch: Seats) -> bool {
+        let is_against = |seat| match &self.first_prevotes[seat] {
+            Some(its) => its != value,
+            None => !in_touch.contains(seat),
+        };
+        self.voters.filter(is_against).len() >= self.quorum
     }
 
     /// Whether `value` has a polka in round `since` or later. A late rival is none: the first may be decided by then.

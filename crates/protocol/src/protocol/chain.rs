@@ -9,7 +9,7 @@ use crate::{Bytes, Frame, Seat};
 /// The most frames that one chain stands for. After that the input is signed again.
 pub const CHAIN: u8 = 64;
 
-/// `docs/threat-model.md` works out what it takes to forge one. An anchor of zeros is no chain's.
+/// `docs/short-tags.md` works out what it takes to forge one. An anchor of zeros is no chain's.
 pub type ChainLink = Bytes<12>;
 
 /// The link of the frame before `frame`. The seat and frame go into the hash so that a guess at

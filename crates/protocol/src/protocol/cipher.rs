@@ -1,14 +1,14 @@
 //! How a datagram's parts are hidden and vouched for: a keyed hash, and ChaCha20 with that hash in its nonce.
 //!
 //! This is the SIV construction. Its nonce follows from what is sent, so it needs no randomness and no disk, and
-//! stays safe when a life and a stamp come twice. "Encryption" in `docs/protocol.md` has the argument.
+//! stays safe when a life and a stamp come twice. "Encryption" in `docs/argument.md` has the argument.
 
 use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher};
 
 use crate::Bytes;
 
-/// `docs/threat-model.md` works out what it takes to forge one.
+/// `docs/short-tags.md` works out what it takes to forge one.
 pub const TAG: usize = 5;
 /// How much of a header's end goes into the nonce: the stamp, and three bytes of the life.
 const COUNTER: usize = 12 - TAG;

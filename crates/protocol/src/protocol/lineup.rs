@@ -3,7 +3,7 @@
 use crate::protocol::halts::Turn;
 use crate::protocol::mark::Term;
 use crate::protocol::roll::Amendment;
-use crate::protocol::ruling::{Finisher, Ruling, minority, quorum};
+use crate::protocol::ruling::{Finisher, Ruling, Strike, minority, quorum};
 use crate::{Change, Frame, Life, PerSeat, Seat, Seats};
 
 /// One term of a seat.
@@ -165,7 +165,8 @@ impl Lineup {
             Ruling::Admit(request) if self.next_term(request.seat).is_some() => {
                 self.terms[request.seat].push(open(request.body.life));
             }
-            &Ruling::Strike { after, out } => {
+            &Ruling::Strike(Strike { after, out, kept, .. }) => {
+                self.amendments.extend((kept > 0).then_some((after, Amendment::Keep(kept))));
                 self.amendments.push((after, Amendment::Strike(out)));
                 self.turn += 1;
             }

@@ -178,8 +178,8 @@ impl Log {
         let (mut since, mut amended) = (None, None);
         for height in 0..self.height() {
             match self.ruling(height) {
-                Some(&Ruling::Strike { after, out }) if out.contains(seat) => {
-                    (since, amended) = (Some(height + 1), Some(after + 1));
+                Some(Ruling::Strike(it)) if it.out.contains(seat) => {
+                    (since, amended) = (Some(height + 1), Some(it.after + 1));
                 }
                 Some(&Ruling::Resume { frame, terms }) if terms.of(seat).is_some() => {
                     (since, amended) = (None, Some(frame + 1));

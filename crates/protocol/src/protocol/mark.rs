@@ -3,7 +3,8 @@
 //! A mark holds until it is changed, so it nearly always costs nothing. The [roll](crate::protocol::roll) is
 //! a function of the marks alone.
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::base::seat::WIRE_SEATS;
 use crate::{Bytes, Frame, PerSeat, Seat, Seats};
@@ -72,11 +73,13 @@ pub enum Stance {
 
 impl Mark {
     /// The newest frame of `seat` that this mark, at `frame`, gives a verdict on.
+    #[inline]
     pub fn judges(&self, frame: Frame, seat: Seat) -> Frame {
         frame - self.reach(seat)
     }
 
     /// How far back that is. Deadlines run from when the mark was signed.
+    #[inline]
     pub fn reach(&self, seat: Seat) -> i32 {
         (self.deadlines.of(seat) + i32::from(self.extra_delay)).min(Deadlines::LONGEST)
     }
@@ -92,6 +95,7 @@ impl Deadlines {
     /// No verdict sits further from the input that it is about.
     pub const LONGEST: i32 = Self::STEPS[15] as i32;
 
+    #[inline]
     pub fn of(self, seat: Seat) -> i32 {
         let (byte, shift) = Self::place(seat);
         Self::STEPS[usize::from(self.0.0[byte] >> shift & 15)].into()
@@ -114,16 +118,15 @@ impl Deadlines {
         Self::STEPS.iter().position(is_enough).unwrap_or(15)
     }
 
+    #[inline]
     fn place(seat: Seat) -> (usize, usize) {
         (seat.index() / 2, seat.index() % 2 * 4)
     }
 }
 
 /// A term for some of the seats. It is written as a list, which is nearly always empty.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-#[serde(from = "Vec<(Seat, Term)>", into = "Vec<(Seat, Term)>")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(from = "Vec<(Seat, Term)>")]
 pub struct Terms {
     seats: Seats,
     /// Zero for any other seat. Options would take twice the room, and a peer keeps thousands of marks.
@@ -164,8 +167,10 @@ impl From<Vec<(Seat, Term)>> for Terms {
     }
 }
 
-impl From<Terms> for Vec<(Seat, Term)> {
-    fn from(terms: Terms) -> Self {
-        terms.iter().collect()
+impl Serialize for Terms {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let mut list = out.serialize_seq(Some(self.seats.len()))?;
+        self.iter().try_for_each(|it| list.serialize_element(&it))?;
+        list.end()
     }
 }

@@ -12,6 +12,7 @@ use crate::base::seat::WIRE_SEATS;
 use crate::protocol::chain::ChainLink;
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::cipher::{Cipher, TAG};
+use crate::protocol::holdings::{Holdings, MOST_HELD};
 use crate::protocol::log::Entry;
 use crate::protocol::mark::{Term, Terms};
 use crate::protocol::message::Message;
@@ -62,7 +63,7 @@ impl Header {
         Some(Header { from: claimed_sender(datagram)?, stamp, ..last })
     }
 
-    fn long(&self) -> [u8; Packet::HEADER] {
+    pub(super) fn long(&self) -> [u8; Packet::HEADER] {
         let ([a, b, c, d], [e, f, g, h]) = (self.life.0, self.stamp.to_le_bytes());
         [self.from.into(), a, b, c, d, e, f, g, h]
     }
@@ -123,17 +124,33 @@ pub type Print = Bytes<2>;
 pub type StreamPrints = (Seat, Term, Vec<Print>);
 
 impl Part {
-    /// As it goes on the wire.
+    /// As it goes on the wire. It is empty if it is too long, or has a value that the wire has no room for.
     pub fn packed(&self) -> Vec<u8> {
-        let mut room = [0; MAX_DATAGRAM];
-        packed::write(self, &mut room).map_or_else(|| encode(self), |used| room[..used].to_vec())
+        let mut room = [0; LONGEST_PART];
+        self.write(None, &mut room).map_or(Vec::new(), |used| room[..used].to_vec())
+    }
+
+    /// Whether it is of a kind that goes in every beat. Those have no plain form.
+    fn is_packed(&self) -> bool {
+        matches!(self, Part::Report(_) | Part::Inputs(_) | Part::Same(..) | Part::Sequel(_))
+    }
+
+    fn write(&self, held: Option<&Held>, room: &mut [u8]) -> Option<usize> {
+        match self.is_packed() {
+            true => packed::write(self, held, room),
+            false => Some(postcard::to_slice(self, room).ok()?.len()),
+        }
     }
 
     /// The part that `bytes` begin with, packed or plain, and what follows it.
     pub fn unpack(bytes: &[u8]) -> Option<(Part, &[u8])> {
+        Part::unpack_after(None, bytes)
+    }
+
+    fn unpack_after<'a>(held: Option<&Held>, bytes: &'a [u8]) -> Option<(Part, &'a [u8])> {
         match bytes.first()? {
-            0x80.. => packed::read(bytes).map(|(part, used)| (part, &bytes[used..])),
-            _ => postcard::take_from_bytes(bytes).ok(),
+            0x40.. => packed::read(bytes, held).map(|(part, used)| (part, &bytes[used..])),
+            _ => postcard::take_from_bytes::<Part>(bytes).ok().filter(|it| !it.0.is_packed()),
         }
     }
 
@@ -173,8 +190,7 @@ pub struct Report {
     pub redundancy: Redundancy,
     /// One more than the frames by which its history is behind all that it holds, or 0 if it has halted or has no state.
     pub decided: u32,
-    /// The receipt, on this link, of the roll's digest at that frame.
-    pub digest: Bytes<4>,
+    pub pledge: Pledge,
     pub legacy: Legacy,
     pub relays: Relays,
     /// The seats whose links from the receiver fit no run that it holds.
@@ -186,7 +202,26 @@ pub struct Report {
     pub terms: Terms,
 }
 
+<<<<<<< HEAD
 /// What has come of the sender's past, which others can't know.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+/// What a new process can't know, and takes over from the others.
+=======
+/// What the sender of a report has decided, and what it holds beyond that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pledge {
+    /// The receipt, on this link, of the roll's digest at the last frame that it has decided.
+    pub digest: Bytes<4>,
+    /// The print, on this link, of the cells that it [acknowledges](Report::holdings).
+    pub print: Print,
+    /// Which those are, if `held` doesn't say so: a seat may be out since that frame, and its stream skipped.
+    pub acknowledged: Option<Holdings>,
+    /// The sender knows a naming and may have halted, so what it acknowledges serves only a new process.
+    pub is_stopped: bool,
+}
+
+/// What a new process can't know, and takes over from the others.
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Legacy {
     /// How many seconds more than in a calm race some peer may have waited for progress.
@@ -209,6 +244,15 @@ impl Report {
         Some(Frame(self.held.0.0.saturating_sub_unsigned(behind)))
     }
 
+    /// The cells that the sender acknowledges beyond that frame, of the seats that [it can](super::holdings::held_term).
+    pub fn holdings(&self) -> Holdings {
+        let decided = self.decided().unwrap_or(Frame::NEVER);
+        PerSeat::from_fn(|seat| {
+            let stated = self.pledge.acknowledged.map(|it| it[seat].into());
+            stated.unwrap_or(self.held.of(seat) - decided).clamp(0, MOST_HELD.into()) as u8
+        })
+    }
+
     /// How much of this stream the sender holds, if it follows it.
     pub fn holds(&self, seat: Seat, term: Term) -> Option<Frame> {
         (self.term(seat) == term).then(|| self.held.of(seat))
@@ -226,8 +270,6 @@ pub enum Redundancy {
     Plain,
     /// Send a changed cell twice, and an unchanged one in every other beat.
     Sometimes,
-    /// Send each beat's inputs twice.
-    Double,
 }
 
 /// The seats whose inputs the receiver is asked to pass on.
@@ -331,18 +373,23 @@ pub fn claimed_sender(datagram: &[u8]) -> Option<Seat> {
 pub struct Parts {
     bytes: SmallVec<[u8; SAFE_DATAGRAM]>,
     read: usize,
+    /// Of the last report that was read.
+    held: Option<Held>,
 }
 
 impl Parts {
     fn new(bytes: &[u8]) -> Parts {
-        Parts { bytes: SmallVec::from_slice(bytes), read: 0 }
+        Parts { bytes: SmallVec::from_slice(bytes), read: 0, held: None }
     }
 }
 
 impl Iterator for Parts {
     type Item = Part;
     fn next(&mut self) -> Option<Part> {
-        let (part, rest) = Part::unpack(&self.bytes[self.read..])?;
+        let (part, rest) = Part::unpack_after(self.held.as_ref(), &self.bytes[self.read..])?;
+        if let Part::Report(report) = &part {
+            self.held = Some(report.held);
+        }
         self.read = self.bytes.len() - rest.len();
         Some(part)
     }
@@ -362,16 +409,19 @@ fn fragments(part: Vec<u8>) -> Vec<Vec<u8>> {
 pub struct Packet {
     bytes: [u8; Packet::HEADER + LONGEST_PART + TAG],
     len: usize,
+    /// Of the last report in it.
+    held: Option<Held>,
 }
 
 impl Default for Packet {
     fn default() -> Packet {
-        Packet { bytes: [0; _], len: Packet::HEADER }
+        Packet::EMPTY
     }
 }
 
 impl Packet {
     const HEADER: usize = 9;
+    pub const EMPTY: Packet = Packet { bytes: [0; _], len: Packet::HEADER, held: None };
 
     fn header_len(is_short: bool) -> usize {
         if is_short { 3 } else { Self::HEADER }
@@ -392,14 +442,18 @@ impl Packet {
 
     /// Adds `part` if it fits.
     pub fn push(&mut self, part: &Part) -> bool {
-        let room = self.room();
-        let used = packed::write(part, room);
-        let used = used.or_else(|| Some(postcard::to_slice(part, room).ok()?.len()));
+        let (held, room) = (self.held, self.room());
+        let used = part.write(held.as_ref(), room);
+        if let (Part::Report(report), Some(_)) = (part, used) {
+            self.held = Some(report.held);
+        }
         used.map(|used| self.len += used).is_some()
     }
 
     /// Adds an encoded part if it fits.
     pub fn push_encoded(&mut self, part: &[u8]) -> bool {
+        // It may be a report.
+        self.held = None;
         let room = self.room().get_mut(..part.len());
         room.map(|room| room.copy_from_slice(part)).map(|()| self.len += part.len()).is_some()
     }
@@ -410,9 +464,15 @@ impl Packet {
         &mut self.bytes[self.len..end.max(self.len)]
     }
 
+    /// Gives the length that it had.
+    fn clear(&mut self) -> usize {
+        self.held = None;
+        std::mem::replace(&mut self.len, Self::HEADER)
+    }
+
     /// Its parts in packets of `SAFE_DATAGRAM` bytes at most. It is empty again afterwards.
     pub fn split(&mut self) -> Vec<Packet> {
-        let len = std::mem::replace(&mut self.len, Self::HEADER);
+        let len = self.clear();
         let mut packets: Vec<Packet> = Vec::new();
         for part in Parts::new(&self.bytes[Self::HEADER..len]).flat_map(|it| fragments(it.packed()))
         {
@@ -431,7 +491,7 @@ impl Packet {
 
     /// The same, with a header that may be short if the receiver has lately had another of this life.
     pub fn authenticate_with(&mut self, header: &Header, is_short: bool, key: &LinkKey) -> &[u8] {
-        let len = std::mem::replace(&mut self.len, Self::HEADER);
+        let len = self.clear();
         // The tag is over the long header, whichever is sent.
         let tag = key.0.seal(&header.long(), &mut self.bytes[Self::HEADER..len]);
         let start = Self::HEADER - Self::header_len(is_short);

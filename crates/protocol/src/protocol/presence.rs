@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::GRACE;
+use super::holdings::Holdings;
 use super::mark::Term;
 use super::roll::Digest;
 use super::ruling::Height;
@@ -21,6 +22,8 @@ pub struct Presence {
     pub due: Frame,
     /// The frame that it will not halt before, and the roll's digest there. Those who get its reports have no need of it.
     pub decided: Option<(Frame, Digest)>,
+    /// What it holds beyond that frame, and the sum of those cells. Only a new process goes by it.
+    pub holds: Option<(Holdings, Digest)>,
     /// The entries in its log.
     pub height: Height,
 }
@@ -61,7 +64,7 @@ impl Presences {
         let last = self.newest(me, term);
         let is_due = last.is_none_or(|(last, at)| now - at >= pause(last));
         let count = last.map_or(0, |(last, _)| last.count.saturating_add(1));
-        is_due.then_some(Presence { term, count, due, decided, height })
+        is_due.then_some(Presence { term, count, due, decided, holds: None, height })
     }
 
     /// Whether a process has just said that it is there, and waits for `term`.

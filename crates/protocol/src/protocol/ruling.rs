@@ -28,8 +28,8 @@ pub enum Ruling {
     Start { lives: PerSeat<Option<Life>>, setup: Hash, teams: Vec<u8> },
     /// Gives the life that asked the seat's next term. It votes from here on, and may be vouched for.
     Admit(Signed<JoinRequest>),
-    /// Suspends named seats, if any, after a frame by which the rest have halted. It ends the turn.
-    Strike { after: Frame, out: Seats },
+    /// It ends the turn.
+    Strike(Strike),
     /// Names who goes on after `frame`, at which fewer than a quorum were left active.
     Resume { frame: Frame, terms: Terms },
     /// Copies what the roll has decided up to `frame`. That makes it final, and lets a result prove it.
@@ -43,13 +43,13 @@ pub enum Ruling {
 impl Ruling {
     /// Whether it voids all complaints and halts.
     pub fn ends_turn(&self) -> bool {
-        matches!(self, Ruling::Strike { .. } | Ruling::End(..))
+        matches!(self, Ruling::Strike(_) | Ruling::End(..))
     }
 
     /// The last frame that it leaves as it was, if anyone may have decided others.
     pub fn undoes_after(&self) -> Option<Frame> {
         match *self {
-            Ruling::Strike { after, out } if !out.is_empty() => Some(after),
+            Ruling::Strike(it) if !it.out.is_empty() || it.kept > 0 => Some(it.halted()),
             _ => None,
         }
     }
@@ -68,6 +68,30 @@ impl Ruling {
             }
             _ => false,
         }
+    }
+}
+
+/// Suspends the named seats that are `out`, if any, after a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Strike {
+    pub after: Frame,
+    pub out: Seats,
+    /// The rest have halted so many frames before. In those every input counts.
+    pub kept: u8,
+    /// None of their halts holds the next cell of this seat.
+    pub short: Seat,
+}
+
+impl Strike {
+    /// One that keeps no frame, and calls the first that it puts out short.
+    pub fn bare(after: Frame, out: Seats) -> Strike {
+        let short = out.iter().chain(Seats::ALL).next().expect("there are seats");
+        Strike { after, out, kept: 0, short }
+    }
+
+    /// The last frame that verdicts decide.
+    pub fn halted(&self) -> Frame {
+        self.after - i32::from(self.kept)
     }
 }
 

@@ -47,9 +47,21 @@ fn frames_in<T>(spans: &[Span<T>]) -> i32 {
 
 /// Gives `value` to the frame before those of `spans`.
 pub fn append<T: PartialEq>(spans: &mut Vec<Span<T>>, value: T) {
+    append_span(spans, Span { value, frames: 1 });
+}
+
+fn append_span<T: PartialEq>(spans: &mut Vec<Span<T>>, older: Span<T>) {
     match spans.last_mut() {
-        Some(span) if span.value == value => span.frames += 1,
-        _ => spans.push(Span { value, frames: 1 }),
+        Some(span) if span.value == older.value => span.frames += older.frames,
+        _ => spans.push(older),
+    }
+}
+
+/// Makes `spans` go as far back as `cells`, which are newest first. A stream keeps a cell once, however long it lasts.
+fn fill<T: PartialEq>(spans: &mut Vec<Span<T>>, cells: &[&Cell], part: impl Fn(&Cell) -> T) {
+    let left_out = cells.get(frames_in(spans) as usize..).unwrap_or_default();
+    for same in left_out.chunk_by(|&a, &b| std::ptr::eq(a, b)) {
+        append_span(spans, Span { value: part(same[0]), frames: same.len() as u8 });
     }
 }
 
@@ -195,12 +207,13 @@ impl Sequel {
         let Run { last, spans, marks, .. } = &mut self.rest.run.body;
         let cell = |back: i32| held(*last - back.max(self.unknown.into()));
         let left_out = frames_in(spans).min(frames_in(marks))..MAX_RUN.min(self.frames.into());
-        if left_out.clone().any(|back| cell(back).is_none()) {
-            return Err(self.into());
+        let mut cells = [&Cell::BLANK; MAX_RUN as usize];
+        for back in left_out.clone() {
+            let Some(cell) = cell(back) else { return Err(self.into()) };
+            cells[back as usize] = cell;
         }
-        let cells = |first| (first..left_out.end).filter_map(cell);
-        cells(frames_in(spans)).for_each(|cell| append(spans, cell.value));
-        cells(frames_in(marks)).for_each(|cell| append(marks, cell.mark));
+        fill(spans, &cells[..left_out.end as usize], |cell| cell.value);
+        fill(marks, &cells[..left_out.end as usize], |cell| cell.mark);
         // It will be kept for many seconds.
         spans.shrink_to_fit();
         marks.shrink_to_fit();

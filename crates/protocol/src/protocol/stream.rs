@@ -68,10 +68,12 @@ impl Stream {
     }
 
     /// The newest frame that is known to have been signed.
+    #[inline]
     pub fn signed(&self) -> Frame {
         self.newest().map_or(Self::NOTHING, Claim::last)
     }
 
+    #[inline]
     pub fn cell(&self, frame: Frame) -> Option<&Cell> {
         match frame {
             _ if !(self.first..=self.held).contains(&frame) => None,
@@ -81,11 +83,26 @@ impl Stream {
     }
 
     /// The first frame after `frame` that has another cell, or is not held.
+    #[inline]
     pub fn next_change(&self, frame: Frame) -> Frame {
         self.changes.get(self.changes_until(frame)).map_or(self.held + 1, |&(from, _)| from)
     }
 
+    /// The cells from `frame` up to the first gap, each with its [`next_change`](Self::next_change).
+    #[inline]
+    pub fn spans(&self, frame: Frame) -> impl Iterator<Item = (&Cell, Frame)> {
+        let is_held = (self.first..=self.held).contains(&frame);
+        let mut next = if is_held { self.changes_until(frame) } else { 0 };
+        let mut change = next.checked_sub(1).and_then(|it| self.changes.get(it));
+        std::iter::from_fn(move || {
+            let cell = change?.1.as_ref()?;
+            (change, next) = (self.changes.get(next), next + 1);
+            Some((cell, change.map_or(self.held + 1, |it| it.0)))
+        })
+    }
+
     /// How many changes there are up to `frame`. It is nearly always one of the newest that is wanted.
+    #[inline]
     fn changes_until(&self, frame: Frame) -> usize {
         let Recent { last: (last, _), bits, .. } = self.recent;
         match 1u64.checked_shl((last - frame).max(0) as u32) {
@@ -96,6 +113,7 @@ impl Stream {
         }
     }
 
+    #[inline]
     pub fn newest_cell(&self) -> Option<&Cell> {
         self.cell(self.signed())
     }

@@ -30,6 +30,7 @@ impl Streams {
         self.terms[seat].push(Stream::from(self.needed_from - MIN_RUN));
     }
 
+    #[inline]
     pub fn get(&self, seat: Seat, term: Term) -> Option<&Stream> {
         self.terms[seat].get(usize::from(term))
     }
@@ -44,6 +45,7 @@ impl Streams {
         })
     }
 
+    #[inline]
     pub fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Option<&Cell> {
         self.get(seat, term)?.cell(frame)
     }
@@ -69,6 +71,7 @@ impl Streams {
         self.followed[seat]
     }
 
+    #[inline]
     pub fn followed(&self, seat: Seat) -> Option<&Stream> {
         self.get(seat, self.followed[seat])
     }

@@ -1,4 +1,10 @@
+<<<<<<< HEAD
 //! Running a race again with no result, from the files of a player whose race ended without one.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+//! Running a race again with no result, from the files of a player who was removed before the end.
+=======
+//! Running a race again with no result, as from the files of a player who was removed before the end.
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 use super::check::{changes, conditions};
 use super::merged::MergedCells;
@@ -12,7 +18,7 @@ use crate::{
 };
 
 /// The rulings of a race so far, each with its quorum's signatures. They say which process signs for each seat.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Rulings {
     log: Vec<Entry>,
 }
@@ -34,6 +40,7 @@ impl Rulings {
         Rulings { log: log.entries().into() }
     }
 
+<<<<<<< HEAD
     /// How many there are.
     pub fn height(&self) -> usize {
         self.log.len()
@@ -43,18 +50,48 @@ impl Rulings {
     ///
     /// The first file is that of the player who saved these rulings. The others go no further than it, or than the last
     /// frame that these name, since what came later may need a later ruling.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    /// Verifies them and every input in `files`, and runs the race as [`Replayed::check`](crate::Replayed::check) does.
+=======
+    /// How many there are. Of two lists of one race, the longer has all of the other.
+    pub fn len(&self) -> usize {
+        self.log.len()
+    }
+
+    /// Whether the race has yet to start.
+    pub fn is_empty(&self) -> bool {
+        self.log.is_empty()
+    }
+
+    /// Verifies them and every input in `files`, and runs the race as [`Replayed::check`](crate::Replayed::check) does.
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     pub fn run<G: Game>(
         &self,
         roster: &Roster,
         files: &[Replay],
         make_game: impl FnOnce(&str) -> Option<G>,
     ) -> Result<Unfinished, InvalidReplay> {
+<<<<<<< HEAD
         // They name no version, but their signatures are good only in that of their replay.
         let header = files.iter().find_map(|it| it.live.headers.first());
         let protocol = header.map(|it| it.conditions.protocol).or(roster.protocol());
         let is_live = |&it: &u32| Reader::of(Some(it)) == Ok(Reader::Live(it));
         let protocol = protocol.filter(is_live).unwrap_or(PROTOCOL_VERSION);
         OtherProtocol::check(protocol, roster).map_err(InvalidResult::from)?;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+        Ok(self.run_with(roster, files, make_game, |_, _, _| ())?.1)
+    }
+
+    /// The same, showing `each` the starting state and the state after every frame. It gives the game back.
+    pub fn run_with<G: Game>(
+        &self,
+        roster: &Roster,
+        files: &[Replay],
+        make_game: impl FnOnce(&str) -> Option<G>,
+        mut each: impl FnMut(&G, Frame, &G::State),
+    ) -> Result<(G, Unfinished), InvalidReplay> {
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         let (log, context) =
             Log::follow(protocol, &self.log, roster).map_err(InvalidResult::UnprovedRuling)?;
         let conditions = conditions(files, &log)?;
@@ -78,6 +115,7 @@ impl Rulings {
         }?;
         let (mut game, mut state) = conditions.game(make_game).ok_or(InvalidReplay::OtherGame)?;
         let mut last = Frame::START;
+        each(&game, last, &state);
         for inputs in played.inputs {
             if game.ranking(&state).is_some() {
                 break;
@@ -85,7 +123,9 @@ impl Rulings {
             let inputs = roster.seats().iter().map(|seat| inputs[seat].map(G::Input::from_bits));
             last = last + 1;
             game.step(&mut state, last, &Vec::from_iter(inputs));
+            each(&game, last, &state);
         }
-        Ok(Unfinished { last, hash: Hash::of(&saved(&game, &state)), changes: changes(&log) })
+        let hash = Hash::of(&saved(&game, &state));
+        Ok((game, Unfinished { last, hash, changes: changes(&log) }))
     }
 }

@@ -1,5 +1,12 @@
 //! One instance of consensus: the [`Agreement`] on one height, in signed messages.
 
+// With `RT` for the round trip to the farthest of the nearest quorum, at most 400 ms, a round gets `2 RT + min(120
+// ms × (r + 1), 3 s)` to make a polka, and D more after round 0. It gets less if it can't succeed without a seat
+// that is out of touch. It is given up 3D after its polka, at once on a rival, and in round 0 on `h` contrary
+// prevotes. From round 4 on, with an earlier round's polka known, the leader first listens for 2D, and the round
+// gets as much more. A polka is sent Δ/3 after it is seen, since most rulings are made by then. A round with no
+// leader and no polka is given up once two prevotes are contrary to the commonest and only one is still to come.
+
 use crate::protocol::agreement::{Agreement, Ballot, Opinion, Round};
 use crate::protocol::log::{Entry, Log, Vote};
 use crate::protocol::ruling::{Height, Ruling};

@@ -2,9 +2,11 @@
 //!
 //! These timers only ever decide when a peer speaks. What is settled takes a quorum.
 
+use std::time::Duration;
+
 use crate::protocol::ruling::Height;
 use crate::tuning::BACK_IN_STEP;
-use crate::{FRAMES_PER_SECOND, Frame};
+use crate::{FRAMES_PER_SECOND, Frame, Time};
 
 /// After a partition heals, everyone on its far side is overdue until their backlog has come.
 const RECONNECTING: i32 = FRAMES_PER_SECOND * 2 / 3;
@@ -21,6 +23,10 @@ pub struct Standstill {
     /// Beats in touch with a quorum without a break, and those of them at this frame.
     in_touch: i32,
     stuck: i32,
+    /// How far the game has got and since when, with a quorum or without. A slow display takes too few beats to count those.
+    still: Option<(Frame, Time)>,
+    /// Since when the finish has been waiting for nothing but signatures.
+    unsigned: Option<Time>,
     /// Beats without a break in which a quorum's streams were in good time.
     in_company: i32,
     /// The decided frame when the log was found to be behind, until it is known to be level again, and
@@ -39,6 +45,12 @@ impl Standstill {
         self.in_company = count(self.in_company, has_company);
         self.frame = frame;
         self.aftermath = (self.aftermath - 1).max(0);
+    }
+
+    /// Takes how far the game has got at a beat, and whether its finish lacks signatures.
+    pub fn handle_reach(&mut self, frame: Frame, is_unsigned: bool, now: Time) {
+        self.still = self.still.filter(|it| it.0 == frame).or(Some((frame, now)));
+        self.unsigned = is_unsigned.then(|| self.unsigned.unwrap_or(now));
     }
 
     /// Takes the start, or a beat in which some seat is named.
@@ -78,6 +90,16 @@ impl Standstill {
 
     pub fn has_had_company(&self, beats: i32) -> bool {
         self.in_company > beats
+    }
+
+    /// Whether frames have stood for longer than a strike takes.
+    pub fn is_worth_telling(&self, now: Time) -> bool {
+        self.still.is_some_and(|(_, since)| now - since >= Duration::from_millis(1500))
+    }
+
+    /// Whether the finish has lacked signatures for longer than a repair takes.
+    pub fn is_long_unsigned(&self, now: Time) -> bool {
+        self.unsigned.is_some_and(|since| now - since >= Duration::from_millis(1750))
     }
 
     pub fn is_hopeless(&self) -> bool {

@@ -1,5 +1,7 @@
 //! This peer's own controls, on their way into its stream.
 
+// A run has no chain after three changes of the input in a row.
+
 use crate::protocol::chain::{Chain, ChainLink};
 use crate::protocol::mark::{Cell, Term};
 use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Span, append};

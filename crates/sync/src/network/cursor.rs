@@ -63,12 +63,12 @@ impl Cursor {
     /// The least that takes the far end to the end of the newest `claim`, in a beat's first datagram.
     ///
     /// A run is most of a datagram, and has nearly always arrived long before its acknowledgement. So
-    /// it goes three times while that could be in time, or once over a `standby`, and then only now and then.
+    /// it goes twice, three times on a jittery link or where its loss is costly, or once over a `standby`, and then only now and then.
     pub fn poll_newest(
         &mut self,
         claim: &Claim,
         (standby, unanchored): (bool, bool),
-        is_jittery: bool,
+        (is_jittery, is_costly): (bool, bool),
         now: Time,
     ) -> Part {
         let signed = claim.run.body.last;
@@ -78,10 +78,10 @@ impl Cursor {
             self.next = claim.last() + 1;
         }
         // Where datagrams overtake each other, a link is of no use ahead of its run, and reports come in bunches.
-        let (third, patience) = if is_jittery { (2, 10) } else { (3, 6) };
-        // In an outage none of the three may have come, and asking for another takes a round trip.
+        let (times, patience) = if is_jittery { (3, 10) } else { (2, 6) };
+        // In an outage none of them may have come, and asking for another takes a round trip.
         let is_stuck = now - self.moved >= patience * FRAME;
-        let is_copy = sent == 1 || sent == third || is_stuck;
+        let is_copy = sent < times || is_costly && sent == 3 || is_stuck;
         let repeats = sent.is_multiple_of(24) || !standby && is_copy;
         let lacks = self.held.is_none_or(|(_, held)| held < signed);
         Part::of(claim, unanchored || lacks && repeats)

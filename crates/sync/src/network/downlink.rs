@@ -81,6 +81,10 @@ impl Downlink {
             if self.is_full() { self.extras / 2 } else { (self.extras + 1).min(MOST_EXTRAS) };
     }
 
+    pub fn queue(&self) -> Duration {
+        self.queue
+    }
+
     pub fn is_full(&self) -> bool {
         self.queue >= FULL
     }

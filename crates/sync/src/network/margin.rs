@@ -11,7 +11,7 @@ const FORGET: f32 = 1.0 / 256.0;
 /// Even a datagram that has never been lost might be.
 const LEAST_LOSS: f32 = 0.01;
 /// The risk for each frame above which a link gets each next step of redundancy, and below which it loses it again.
-const NEEDS: [(f32, f32); 3] = [(3e-7, 1e-7), (2e-5, 1e-5), (1e-3, 5e-4)];
+const NEEDS: [(f32, f32); 2] = [(3e-7, 1e-7), (2e-5, 1e-5)];
 
 /// Every beat's datagram repeats the inputs before it. So an input is late only if its own datagram
 /// misses the deadline, and the next misses it with a frame less to spare, and so on.
@@ -41,9 +41,9 @@ impl Margin {
         let exceeds =
             |(up, down), redundancy| risk > if self.redundancy >= redundancy { down } else { up };
         self.redundancy = match () {
-            () if exceeds(NEEDS[2], Redundancy::Double) => Redundancy::Double,
             () if exceeds(NEEDS[1], Redundancy::Sometimes) => Redundancy::Sometimes,
             () if exceeds(NEEDS[0], Redundancy::Plain) => Redundancy::Plain,
+            // It saves 2% of the upload with a stick. See `journal/returns.md`.
             () => Redundancy::Light,
         };
         self.in_time.iter_mut().chain([&mut self.beats]).for_each(|count| *count *= 1.0 - FORGET);

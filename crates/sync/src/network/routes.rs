@@ -1,5 +1,13 @@
 //! Routes: how each seat's inputs are getting here, and whom to ask to pass them on.
 
+// A peer asks for relays of a stream whose own link is quiet, and for 10 s after one ran late here while others had
+// it. For 40 s after an outage of one link it keeps a second path for every stream, and in the first 15 s for those
+// with little margin. It asks in turn all who report far more of it. It asks for a suspended member's stream while
+// frames stand still, or if it hears that member and another peer reports over 4 frames more of it. When two thirds
+// of its links are 35 ms slower than they can be, or all have a round trip of over 400 ms, it takes its own
+// downlink to be full. It then asks for `Sparse` and for one copy of each stream, and its extra copies come back
+// slowly.
+
 use std::time::Duration;
 
 use crate::base::time::Micros;
@@ -23,6 +31,8 @@ const RELAYS: usize = 2;
 const WITHHELD: (i32, Duration) = (24, Duration::from_millis(100));
 /// Inputs that usually come this early outlast nearly any outage of their link.
 const ROOMY: Micros = Micros(65_000);
+/// A link whose inputs come this long before the screen needs them gets no second path, even where links have outages.
+const OUTLASTED: Micros = Micros(150_000);
 /// A relay that is usually later than this would not shorten a stall by much.
 const TOO_SLOW: Micros = Micros(45_000);
 /// How much faster another relay must be to take over.
@@ -63,6 +73,8 @@ pub struct Wants {
     pub held: PerSeat<(Term, Frame)>,
     /// The copies of streams that its downlink has room for, beyond one of each.
     pub extras: usize,
+    /// How late an input can come without stalling its screen.
+    pub leeway: Micros,
 }
 
 #[derive(Debug, Default)]
@@ -141,8 +153,10 @@ impl Routes {
             if starved {
                 route.standing_until = now + STANDING;
             }
-            let standing = now < route.standing_until.max(self.wary_until);
-            route.choose_standby(heard.without(seat), standing, held < UNTRIED);
+            let is_exposed = wants.leeway <= TOLERANCE
+                || route.direct_wait.is_none_or(|it| it > TOLERANCE.min(wants.leeway - OUTLASTED));
+            let standing = now < route.standing_until || is_exposed && now < self.wary_until;
+            route.choose_standby(heard.without(seat), standing, is_exposed && held < UNTRIED);
             let needed = route.is_detoured();
             extras.extend(route.standby.map(|relay| (RELAYS as u8, seat, relay, needed)));
             let missed = route.direct.zip(relays.first()).map(|(own, theirs)| theirs.0 - own.0);

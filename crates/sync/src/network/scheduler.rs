@@ -77,6 +77,8 @@ pub struct Scheduler {
     /// The same for what goes in every beat, which leaves a quarter of the line to bursts.
     steady: Debt,
     accounts: [Debt; 2 * MAX_SEATS + 1],
+    /// The bytes that may go just now on top of the pace.
+    spare: usize,
 }
 
 impl Scheduler {
@@ -89,10 +91,21 @@ impl Scheduler {
 
     /// Pays for a datagram that is this long on the wire. A `burst` is no part of the steady flow.
     pub fn handle_datagram(&mut self, bytes: usize, burst: bool) {
+        let free = self.spare.min(bytes);
+        self.spare -= free;
+        let bytes = bytes - free;
         self.line.charge(self.price(bytes, 1.0), self.now);
         if !burst {
             self.steady.charge(self.price(bytes, 0.75), self.now);
         }
+    }
+
+    pub fn handle_spare(&mut self, bytes: usize) {
+        self.spare = bytes;
+    }
+
+    pub fn spare(&self) -> usize {
+        self.spare
     }
 
     /// Whether a part of this class may be added to `packet`.

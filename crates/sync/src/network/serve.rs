@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::cursor::Cursor;
+use super::link::Link;
 use super::resend::Resend;
 use super::scheduler::Class;
 use super::{Network, Supply};
@@ -49,6 +50,11 @@ impl Network {
                 link.owed.pieces.push_back(id);
             }
         }
+    }
+
+    /// The frames of the snapshots that are being fetched from here. The inputs since will be needed next.
+    pub fn served(&self) -> impl Iterator<Item = Frame> {
+        self.links.iter().filter_map(Link::served)
     }
 
     /// What a peer that is behind or away needs, as far as the uplink has room.
@@ -132,7 +138,8 @@ impl Network {
             return;
         }
         // A peer that is about to load a snapshot has no use for what came before it.
-        let floor = supply.situation.horizon - (MIN_RUN + 2);
+        let floor =
+            link.served().into_iter().fold(supply.situation.horizon, Frame::min) - (MIN_RUN + 2);
         let is_of_use = |seat| its.need != Need::Snapshot || its.held.of(seat) >= floor;
         let seats = its.relays.needed.with(self.me).filter(is_of_use);
         let older = |cursors: &PerSeat<Cursor>, seat| {

@@ -23,6 +23,12 @@ impl Rig {
         self
     }
 
+    /// Gives it a fast line with nothing on it.
+    pub fn idle_line(&mut self) {
+        let Network { uplink, scheduler, now, .. } = self.network();
+        (*uplink, *scheduler) = (Uplink::new(0, now.session), Scheduler::default());
+    }
+
     pub fn line_with_shares(&mut self, left: i32) -> &mut Rig {
         let Network { uplink, scheduler, now, .. } = self.network();
         (*uplink, *scheduler) = (Uplink::new(480, now.session), Scheduler::default());

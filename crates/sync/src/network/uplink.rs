@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use crate::Time;
+use crate::base::time::Beat;
 
 /// When all links are this much slower than usual, the queue is on this side.
 pub const QUEUEING: Duration = Duration::from_millis(4);
@@ -29,6 +30,13 @@ const DRAINING: f64 = 32_000.0;
 /// In bytes a second: below this, one signed run to every peer is more than a beat can take.
 const THIN: f64 = 85_000.0;
 
+/// In kbit/s: the most that a race takes if no limit is set.
+const RACE_KBIT: u32 = 950;
+/// The share of a fast line that a race and a snapshot take together, and the most in bytes a second.
+/// More would be over the 2,000 parts a second that a link has read.
+const SHARE: f64 = 0.6;
+const MOST_WITH_A_SNAPSHOT: f64 = 1_000_000.0;
+
 #[derive(Debug)]
 pub struct Uplink {
     /// In bytes a second: the configured limit, what the line is believed to take, and recent use.
@@ -40,21 +48,25 @@ pub struct Uplink {
     speed: f64,
     /// What a second of calm adds to the rate.
     growth: f64,
-    draining: bool,
+    queueing: Duration,
     /// When probing last raised the rate, and whether that was long before the last calm ended.
     probed: Time,
     proven: bool,
     /// The part of the bloat that is not of this peer's making.
     foreign: Duration,
     /// How often in a row a queue has been seen although this peer was sending next to nothing.
-    in_vain: u32,
+    /// `None` if, during this queue, the line has shown itself so slow that the race alone fills it.
+    /// That is kept in mind, since a line that overflows loses datagrams and so seems fast.
+    in_vain: Option<u32>,
     updated: Time,
     slowed: Time,
+    /// The last beat in which it went beyond its pace. With a limit that was set, it never does.
+    spared: Option<Beat>,
 }
 
 impl Uplink {
     pub fn new(kbit: u32, now: Time) -> Uplink {
-        let limit = f64::from(kbit) * 125.0;
+        let limit = f64::from(if kbit == 0 { RACE_KBIT } else { kbit }) * 125.0;
         Uplink {
             limit,
             rate: limit,
@@ -62,13 +74,14 @@ impl Uplink {
             sent: 0,
             speed: limit,
             growth: RECOVERY,
-            draining: false,
+            queueing: Duration::ZERO,
             probed: now,
             proven: false,
             foreign: Duration::ZERO,
-            in_vain: 0,
+            in_vain: Some(0),
             updated: now,
             slowed: now,
+            spared: (kbit == 0).then(Beat::default),
         }
     }
 
@@ -83,6 +96,9 @@ impl Uplink {
         let fading = self.foreign.saturating_sub(bloat * SLACK / 4).mul_f64(elapsed.min(1.0));
         self.foreign -= fading;
         let queueing = bloat.saturating_sub(self.foreign);
+        if self.speed <= SLOWEST && self.speed < self.limit && queueing >= QUEUEING {
+            self.in_vain = None;
+        }
         if queueing < QUEUEING {
             self.speed_up(elapsed);
         } else if now - self.slowed >= REACTION {
@@ -91,7 +107,7 @@ impl Uplink {
         if self.proven && queueing >= SUDDEN {
             self.growth = PROBING;
         }
-        self.draining = queueing >= DEEP;
+        self.queueing = queueing;
         self.used *= 1.0 - elapsed.min(1.0);
     }
 
@@ -100,7 +116,7 @@ impl Uplink {
             self.probed = self.updated;
         }
         self.rate = (self.rate + self.growth * elapsed).min(self.limit);
-        (self.proven, self.in_vain) = (self.updated - self.probed >= 2 * REACTION, 0);
+        (self.proven, self.in_vain) = (self.updated - self.probed >= 2 * REACTION, Some(0));
         if self.proven {
             self.growth = RECOVERY;
         }
@@ -108,10 +124,10 @@ impl Uplink {
 
     fn slow_down(&mut self, bloat: Duration) {
         let least = self.rate <= SLOWEST && self.used <= SLOWEST * 1.05;
-        self.in_vain = if least { self.in_vain + 1 } else { 0 };
+        self.in_vain = self.in_vain.map(|times| if least { times + 1 } else { 0 });
         self.rate = (self.rate * 0.85).min(self.used * 0.92).max(SLOWEST);
         self.slowed = self.updated;
-        if self.in_vain >= 2 {
+        if self.in_vain >= Some(2) {
             // The queue is another program's, or no queue at all but a longer route.
             (self.foreign, self.growth) = (bloat * SLACK / 4, PROBING);
         } else if !self.proven {
@@ -133,13 +149,31 @@ impl Uplink {
         self.speed = fastest.map_or(self.limit, |speed| (speed * 0.85).max(SLOWEST));
     }
 
+    /// Whether it may go beyond its pace in this `beat`, and has yet to.
+    pub fn poll_spare_turn(&mut self, beat: Beat) -> bool {
+        self.spared.as_mut().is_some_and(|last| std::mem::replace(last, beat) != beat)
+            && self.queueing < QUEUEING
+    }
+
+    /// The bytes a second that a line of this `speed` has beyond that pace.
+    pub fn spare(&self, speed: f64) -> f64 {
+        ((speed * SHARE).min(MOST_WITH_A_SNAPSHOT) - self.limit).max(0.0)
+    }
+
+    /// Whether its speed matters and is not known to be ample: it is being tried, is thin, or carries more than a race usually takes.
+    pub fn is_in_doubt(&self) -> bool {
+        let is_tried = self.growth == PROBING && self.rate < self.limit;
+        self.in_vain.is_some()
+            && (is_tried || self.speed < THIN.min(self.limit) || self.used > UNTRIED)
+    }
+
     pub fn is_thin(&self) -> bool {
         self.pace() < THIN
     }
 
     /// The bytes a second that may be sent just now.
     pub fn pace(&self) -> f64 {
-        if self.draining { DRAINING } else { self.rate.min(self.speed) }
+        if self.queueing >= DEEP { DRAINING } else { self.rate.min(self.speed) }
     }
 }
 

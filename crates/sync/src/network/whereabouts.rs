@@ -4,6 +4,9 @@
 //! those who hear one tell the other. Liars are too few to make up an address, and even a true one is
 //! only tried beside the old: nothing but a seat's own datagram changes where it is answered.
 
+// Once more members have said the same for 400 ms than can be liars, or all that it hears have, the receiver sends
+// that seat's datagrams there as well.
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 

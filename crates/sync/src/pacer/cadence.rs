@@ -59,9 +59,13 @@ impl Cadence {
     pub fn wake(&self, now: Time, beat: Time) -> Time {
         let Some((at, period)) = self.live(now) else { return beat };
         let (first, last) = self.window(beat, period);
-        let refreshes = (first - at).as_micros().div_ceil(period.as_micros()).max(1);
-        let expected = at + period * refreshes as u32 + LOOK.0;
+        let expected = next_refresh((at, period), first) + LOOK.0;
         last.min(if expected > now { expected } else { now + LOOK.1 })
+    }
+
+    /// The first coming refresh that may be no sooner than `soonest`. If none is known, that time itself.
+    pub fn refresh_from(&self, now: Time, soonest: Time) -> Time {
+        self.live(now).map_or(soonest, |refresh| next_refresh(refresh, soonest - HYSTERESIS))
     }
 
     fn live(&self, now: Time) -> Option<(Time, Duration)> {
@@ -75,6 +79,10 @@ impl Cadence {
         let first = in_cadence.clamp(beat - half - HYSTERESIS, beat - half + HYSTERESIS);
         (first, beat + half + HYSTERESIS + LOOK.0)
     }
+}
+
+fn next_refresh((last, period): (Time, Duration), soonest: Time) -> Time {
+    last + period * (soonest - last).as_micros().div_ceil(period.as_micros()).max(1) as u32
 }
 
 #[cfg(test)]

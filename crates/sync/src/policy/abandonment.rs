@@ -2,8 +2,14 @@
 
 use std::time::Duration;
 
+<<<<<<< HEAD
 use super::Facts;
 use super::leaving::is_deserted;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use super::Facts;
+=======
+use super::{Facts, obstacles};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use crate::{Abandonment, Account, Ending, Frame};
 
 /// The record that is due: when the race ends for want of a quorum, or as soon as its player has left
@@ -29,6 +35,12 @@ pub fn due(facts: &Facts, ending: Option<&Ending>) -> Option<Abandonment> {
         Some(_) => false,
     };
     is_due.then(|| record(facts, left))
+}
+
+/// The record for the disk alone, once the missing have had their window. The game may be killed while it waits.
+pub fn due_at_the_window(facts: &Facts) -> Option<Abandonment> {
+    (facts.finish.holdup_record().is_none() && obstacles::is_overdue(facts))
+        .then(|| record(facts, facts.finish.leaving_since().is_some()))
 }
 
 fn record(facts: &Facts, left: bool) -> Abandonment {

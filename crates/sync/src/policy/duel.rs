@@ -14,15 +14,8 @@ fn last_checkpoint(facts: &Facts) -> Option<Frame> {
     if facts.lineup().members().len() != 2 {
         return None;
     }
-    let (history, interval) = (facts.history(), facts.history().rules().interval);
-    // A race that has only just become a duel may have had no fair certificate for long.
-    let removal = history.decisions().iter().rfind(|it| it.1.change == Change::Remove);
-    // The log can record that removal much later, and until then this peer may have called every checkpoint unfair.
-    let votes = facts.checkpoints.votes_of(facts.me);
-    let earlier = votes.filter(|it| facts.log().members_at(it.height).len() > 2);
-    let before = earlier.map(|it| it.checkpoint.frame).chain(removal.map(|it| it.0)).max();
-    let began = before.map_or(Frame(0), |at| facts.checkpoint_before(at) + interval);
-    Some(facts.checkpoints.fair().map_or(began, |it| began.max(it.body.frame)) + 2 * interval)
+    let removal = facts.history().decisions().iter().rfind(|it| it.1.change == Change::Remove);
+    Some(facts.checkpoints.last_of_a_duel(facts.me, facts.log(), removal.map(|it| it.0)))
 }
 
 /// The first frame that this peer does not sign. A second is left for that checkpoint's votes, or a rerun.

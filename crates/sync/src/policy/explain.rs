@@ -9,9 +9,9 @@ use tracing::field::debug;
 use super::Facts;
 use crate::protocol::halts::Complaint;
 use crate::protocol::join_request::JoinRequest;
-use crate::protocol::log::Enacted;
+use crate::protocol::log::{Enacted, Vote};
 use crate::protocol::packet::claimed_sender;
-use crate::protocol::ruling::Ruling;
+use crate::protocol::ruling::{Ruling, Strike};
 use crate::replay::Conditions;
 use crate::{Ending, Event, Feed, Frame, Seat};
 
@@ -51,8 +51,8 @@ fn frame(facts: &Facts, frame: Frame) {
     let history = facts.history();
     let Some((before, roll)) = history.at(frame - 1).zip(history.at(frame)) else { return };
     for seat in roll.dropped() - before.dropped() {
-        let why = "no juror had it by the deadline";
-        let (jurors, link) = (before.jurors().without(seat), facts.network.links().get(seat));
+        let why = "its jury lacked it at the deadline";
+        let (jurors, link) = (before.jury(seat), facts.network.links().get(seat));
         let (silence, round_trip) = link.map(|it| (it.silence(facts.now), it.round_trip())).unzip();
         let (silence, round_trip) = (silence.map(debug), round_trip.flatten().map(debug));
         log!(INFO, facts, ?jurors, silence, round_trip, "seat {seat} dropped at {frame}: {why}");
@@ -71,12 +71,16 @@ pub fn complaint(facts: &Facts, Complaint { seat, .. }: &Complaint) {
     log!(INFO, facts, "complained of seat {seat}: {frame} is undecided, its inputs end at {held}");
 }
 
+pub fn vote(facts: &Facts, Vote { height, round, ballot }: &Vote) {
+    log!(DEBUG, facts, height, round, ?ballot);
+}
+
 pub fn ruling(facts: &Facts, Enacted { height, ruling, .. }: &Enacted) {
     match ruling {
         Ruling::Start { lives, .. } => log!(INFO, facts, seats = ?lives.present(), "started"),
         Ruling::Admit(it) => log!(INFO, facts, term = it.body.term, "seat {} admitted", it.seat),
-        Ruling::Strike { after, out } => {
-            log!(INFO, facts, ?out, "struck after {after}, as a quorum complained")
+        Ruling::Strike(Strike { after, out, kept, .. }) => {
+            log!(INFO, facts, ?out, kept, "struck after {after}, as a quorum complained")
         }
         _ => log!(DEBUG, facts, height, ?ruling),
     }

@@ -6,11 +6,17 @@ use std::time::Duration;
 
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::snapshot::{PIECE, PieceId, Snapshot};
-use crate::tuning::{FETCH_PATIENCE, LONGEST_ROUND_TRIP, PIECES_IN_FLIGHT};
+use crate::tuning::{BIG_SNAPSHOT, FETCH_PATIENCE, LONGEST_ROUND_TRIP, PIECES_IN_FLIGHT};
 use crate::{Hash, PerSeat, Seat, Seats, Time};
 
 /// By this long into a fetch, an honest peer that has the snapshot has served some of it.
 const WIDELY_SERVED: Duration = Duration::from_secs(6);
+
+/// A window grows beyond this only while pieces come with no wait at their server.
+const USUAL_WINDOW: usize = 40;
+
+/// A big snapshot often loses one of its last pieces, which no later one gives away. Those are asked for again this much sooner.
+const HASTE: Duration = Duration::from_millis(60);
 
 /// A piece that one peer has been asked for.
 #[derive(Clone, Copy, Debug)]
@@ -47,8 +53,9 @@ impl Fetch {
             levels.push(vec![0; level.len().div_ceil(PIECE) * size_of::<Hash>()]);
         }
         let top = PieceId { level: (levels.len() - 1) as u8, index: 0 };
-        // Growing a window takes round trips. A server that sits on a hundredth holds up little.
-        let window = (levels[0].len() / PIECE / 100).clamp(2, PIECES_IN_FLIGHT / 2);
+        // Growing a window takes round trips. A server that sits on a small share holds up little.
+        let share = if checkpoint.outline.bytes >= BIG_SNAPSHOT { 25 } else { 100 };
+        let window = (levels[0].len() / PIECE / share).clamp(2, USUAL_WINDOW / 2);
         Fetch {
             checkpoint,
             levels,
@@ -137,10 +144,12 @@ impl Fetch {
         // A busy server is slow, not silent: its queue is given time while it delivers. Less, if
         // the others have nothing else to do.
         let queued = if self.unasked.is_empty() { 2 } else { 8 };
+        let is_ending = self.unasked.is_empty() && self.checkpoint.outline.bytes >= BIG_SNAPSHOT;
+        let haste = if is_ending { HASTE } else { Duration::ZERO };
         for (&id, asked) in &mut self.missing {
             let Some(Request { of, at, patience }) = *asked else { continue };
             let active = self.delivered_at[of].map_or(at, |delivered| delivered.max(at));
-            let sat_on = now - active > patience || now - at > queued * patience;
+            let sat_on = now - active > patience - haste || now - at > queued * patience;
             // Pieces come in order, so one that has been well overtaken was lost, by no fault of its server.
             let is_lost = self.answered[of] - at > patience / 4;
             if sat_on || is_lost || !servers.contains(of) {
@@ -184,7 +193,23 @@ impl Fetch {
         let genuine = Hash::of(bytes).0 == expected;
         match self.levels[level].chunks_mut(PIECE).nth(index) {
             Some(place) if genuine && place.len() == bytes.len() => place.copy_from_slice(bytes),
+<<<<<<< HEAD
             _ => return false,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            _ => return self.windows[from] = 0,
+        }
+        if let Some(request) = self.missing.remove(&id).flatten().filter(|it| it.of == from) {
+            self.answered[from] = self.answered[from].max(request.at);
+=======
+            _ => return self.windows[from] = 0,
+        }
+        let mut widest = self.windows[from].saturating_sub(1).max(USUAL_WINDOW);
+        if let Some(request) = self.missing.remove(&id).flatten().filter(|it| it.of == from) {
+            self.answered[from] = self.answered[from].max(request.at);
+            if now - request.at < request.patience * 2 / 3 {
+                widest = PIECES_IN_FLIGHT;
+            }
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
         let similar = self.similar.clone();
         if let Some(level) = id.level.checked_sub(1) {
@@ -198,7 +223,19 @@ impl Fetch {
                 }
             }
         }
+<<<<<<< HEAD
         true
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        if self.windows[from] > 0 {
+            self.windows[from] = (self.windows[from] + 1).min(PIECES_IN_FLIGHT);
+        }
+        (self.delivered_at[from], self.failures[from]) = (Some(now), 0);
+=======
+        if self.windows[from] > 0 {
+            self.windows[from] = (self.windows[from] + 1).min(widest);
+        }
+        (self.delivered_at[from], self.failures[from]) = (Some(now), 0);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     pub fn is_complete(&self) -> bool {

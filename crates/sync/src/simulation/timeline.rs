@@ -4,6 +4,9 @@
 
 use std::collections::VecDeque;
 
+use super::Correction;
+use super::camera::Camera;
+use super::effects::{Effect, Effects};
 use crate::protocol::FrameInputs;
 use crate::{Event, Frame, Game, Input, Seats};
 
@@ -44,8 +47,25 @@ pub struct Timeline<G: Game> {
     /// States to copy into, since a big game's are costly to allocate.
     spare: Vec<G::State>,
     rollbacks: (u64, u64),
+<<<<<<< HEAD
     /// The head from before a load that took it back, only to be drawn.
     still: Option<(Frame, G::State)>,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    camera: Camera,
+    effects: Effects,
+    undone: Option<Undone<G::State>>,
+    /// A state has changed since the effects were last looked for.
+    has_changed: bool,
+}
+
+/// The newest guess that a rollback has taken back.
+struct Undone<State> {
+    frame: Frame,
+    was: State,
+    /// Its new state, if that is no longer in the timeline.
+    is: Option<State>,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 impl<G: Game> Timeline<G> {
@@ -60,7 +80,15 @@ impl<G: Game> Timeline<G> {
             guesses: VecDeque::new(),
             spare: Vec::new(),
             rollbacks: (0, 0),
+<<<<<<< HEAD
             still: None,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+            camera: Camera::default(),
+            effects: Effects::new(),
+            undone: None,
+            has_changed: false,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
     }
 
@@ -91,12 +119,56 @@ impl<G: Game> Timeline<G> {
         guessed.rev().chain([&self.state]).nth(1).unwrap_or(&self.previous)
     }
 
+<<<<<<< HEAD
     /// The frame to draw, its state, and the state before. They stand still while frames that were shown are played again.
     pub fn picture(&self) -> (Frame, &G::State, &G::State) {
         match &self.still {
             Some((frame, state)) if *frame > self.head() && !self.over => (*frame, state, state),
             _ => (self.head(), self.head_state(), self.previous_state()),
         }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    pub fn effects(&self) -> &[Effect] {
+        self.effects.news()
+    }
+
+    /// The last rollback, once its frames have been simulated again.
+    pub fn correction(&self) -> Option<Correction<'_, G::State>> {
+        let Undone { frame, was, is } = self.undone.as_ref()?;
+        let guessed = self.guesses.iter().map(|(_, state)| state);
+        let mut kept = [&self.previous, &self.state].into_iter().chain(guessed);
+        let is = is.as_ref().or_else(|| kept.nth((*frame - self.settled + 1).try_into().ok()?))?;
+        Some(Correction { frame: *frame, was, is })
+    }
+
+    /// Forgets what the last view has told.
+    pub fn begin_tick(&mut self) {
+        self.effects.handle_tick();
+        if self.correction().is_some() {
+            self.spare.extend(self.undone.take().map(|it| it.was));
+        }
+    }
+
+    /// Looks for effects in the guesses. If it `is_last` that the game will hear of, none stays open.
+    pub fn end_tick(&mut self, game: &G, is_last: bool) {
+        if is_last || self.over {
+            self.effects.handle_head(Frame::NEVER);
+        } else if std::mem::take(&mut self.has_changed) {
+            for ((_, state), ahead) in self.guesses.iter().zip(1..) {
+                self.effects.handle_frame(game, self.settled + ahead, state, false);
+            }
+            self.effects.handle_head(self.head());
+        }
+    }
+
+    pub fn camera(&mut self) -> &mut Camera {
+        &mut self.camera
+    }
+
+    /// Shows the camera the settled state.
+    pub fn film(&mut self, game: &G) {
+        self.camera.handle_state(game, self.settled, &self.state);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     /// Gives up everything for a certified state.
@@ -106,6 +178,7 @@ impl<G: Game> Timeline<G> {
         self.over = game.ranking(&state).is_some();
         self.previous.clone_from(&state);
         (self.settled, self.state) = (frame, state);
+        (self.undone, self.has_changed) = (None, true);
         self.guesses.clear();
     }
 
@@ -115,6 +188,11 @@ impl<G: Game> Timeline<G> {
         assert!(before <= self.max_guesses, "no rollback is deeper than the settings allow");
         let mut guessed = self.guesses.iter().zip(1..);
         if let Some(wrong) = guessed.position(|((used, _), n)| *used != inputs(self.settled + n)) {
+            if self.undone.is_none() {
+                let frame = self.head();
+                self.undone =
+                    self.guesses.pop_back().map(|(_, was)| Undone { frame, was, is: None });
+            }
             self.spare.extend(self.guesses.drain(wrong..).map(|(_, state)| state));
         }
         let undone = before - self.guesses.len();
@@ -145,6 +223,7 @@ impl<G: Game> Timeline<G> {
             let Some(left) = budget.checked_sub(1) else { return Progress::Spent };
             *budget = left;
         }
+        self.has_changed = true;
         if settling {
             self.settle(game, inputs(self.settled + 1), limits);
             Progress::Settled
@@ -155,6 +234,9 @@ impl<G: Game> Timeline<G> {
     }
 
     fn settle(&mut self, game: &mut G, inputs: FrameInputs, Limits { dropped, muted, .. }: Limits) {
+        if let Some(undone) = self.undone.as_mut().filter(|it| it.frame == self.settled - 1) {
+            undone.is = Some(self.previous.clone());
+        }
         self.settled = self.settled + 1;
         let typed = &typed::<G>(&inputs)[..self.seats];
         match self.guesses.pop_front() {
@@ -172,6 +254,7 @@ impl<G: Game> Timeline<G> {
         }
         if !muted {
             game.settled(self.settled, typed, &self.state);
+            self.effects.handle_frame(game, self.settled, &self.state, true);
         }
         self.over = game.ranking(&self.state).is_some();
         if self.over {

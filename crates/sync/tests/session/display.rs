@@ -46,6 +46,9 @@ struct Room {
     /// Seat 0's controls, given how many refreshes there have been.
     controls: Box<dyn Fn(u64) -> u64>,
     is_cut: bool,
+    delay: Duration,
+    /// How often seat 0's node has woken.
+    wakes: u32,
     now: Time,
     in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
     drawn: Vec<Drawn>,
@@ -68,8 +71,18 @@ impl Room {
         let players = keys.into_iter().enumerate().map(player).collect();
         let (now, in_flight, drawn) = Default::default();
         let controls = Box::new(|_| 0);
-        let mut room =
-            Room { players, schedule, rate, controls, is_cut: false, now, in_flight, drawn };
+        let mut room = Room {
+            players,
+            schedule,
+            rate,
+            controls,
+            is_cut: false,
+            delay: DELAY,
+            wakes: 0,
+            now,
+            in_flight,
+            drawn,
+        };
         while room.drawn.pop().is_none_or(|drawn| drawn.frame < Frame(10)) {
             room.step();
         }
@@ -105,10 +118,11 @@ impl Room {
             {
                 node.tick(now, |to, datagram: &[u8]| {
                     self.in_flight
-                        .extend((!self.is_cut).then(|| (now + DELAY, to, datagram.to_vec())))
+                        .extend((!self.is_cut).then(|| (now + self.delay, to, datagram.to_vec())))
                 });
                 simulation.handle_feed(node.poll_feed());
                 player.wake = node.wake();
+                self.wakes += u32::from(index == 0);
             }
             if is_refresh {
                 simulation.tick(now, || true);
@@ -165,6 +179,24 @@ fn the_blended_picture_moves_at_the_speed_of_time_at_any_rate() {
             }
             assert_eq!(room.players[0].simulation.stats(Default::default()).stalls, 0);
         }
+    }
+}
+
+#[test]
+fn a_far_node_sleeps_through_datagrams_on_any_display_and_its_screen_does_not_stall() {
+    for rate in [STEADY, SHAKY, FAST, VARIABLE, |_| 8_333, |_| 13_333, |_| 33_333] {
+        let mut room = Room::new(Schedule::TwoThreads, rate, 5_000);
+        room.delay = Duration::from_millis(90);
+        room.run_for(4 * SECOND);
+        let stalls = |room: &Room| room.players[0].simulation.stats(Default::default()).stalls;
+        let before = (stalls(&room), room.wakes);
+        let mut listening = 0;
+        for _ in 0..20_000 {
+            room.step();
+            listening += u32::from(room.players[0].wake.unwrap().on_datagram);
+        }
+        assert_eq!((stalls(&room), listening), (before.0, 0), "{}", rate(0));
+        assert!(room.wakes - before.1 <= 2 * 120, "{}: {}", rate(0), room.wakes - before.1);
     }
 }
 

@@ -44,6 +44,7 @@ fn a_big_state_that_is_wrong_again_is_fetched() {
     assert!(table.statement(0..4).removed.is_empty());
 }
 
+<<<<<<< HEAD
 #[test]
 fn a_duellist_that_repairs_a_glitch_has_both_states_and_its_rival_neither() {
     for seats in [2, 3] {
@@ -102,4 +103,45 @@ fn a_repair_takes_the_screen_back_by_at_most_two_frames() {
     });
     assert!(table.peers[0].session.node().last_divergence().is_some());
     assert!(furthest_back.get() <= 2, "{} frames", furthest_back.get());
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+/// The frames of a seat's footage, and the first in which it has gone wrong.
+fn footage(table: &Table, seat: usize) -> (Vec<i32>, Option<i32>) {
+    let (game, footage) = (table.game(seat), table.peers[seat].session.node().footage().unwrap());
+    let mut sound = Tally { seats: game.seats, ..Tally::default() };
+    let mut right = vec![sound.start()];
+    for (&frame, inputs) in &game.settled {
+        right.push(right[right.len() - 1].clone());
+        sound.step(right.last_mut().unwrap(), frame, inputs);
+    }
+    let wrong =
+        footage.states().find(|it| game.load(&it.1).unwrap() != right[(it.0.0 + 1) as usize]);
+    (footage.states().map(|it| it.0.0).collect(), wrong.map(|it| it.0.0))
+}
+
+#[test]
+fn the_footage_has_every_frame_of_a_small_state_or_of_a_fault_that_repeats() {
+    for (padding, times) in [(0, 1), (8_000, 1), (217_000, u32::MAX)] {
+        let (table, _) = glitched(padding, times);
+        assert_eq!(footage(&table, 0), (Vec::from_iter(120..=240), Some(170)));
+        assert!(table.peers[1..].iter().all(|peer| peer.session.node().footage().is_none()));
+    }
+}
+
+#[test]
+fn a_big_state_that_is_wrong_once_is_sampled() {
+    assert_eq!(footage(&glitched(217_000, 1).0, 0), (vec![120, 160, 200, 240], Some(200)));
+}
+
+#[test]
+fn in_a_split_of_big_states_every_seat_has_every_frame_within_seconds() {
+    let mut table = Table::of(8, |index| {
+        let glitch = (index < 4).then_some((Frame(70), u32::MAX));
+        (Config::default(), Tally { seats: 8, glitch, padding: 217_000, ..Tally::default() })
+    });
+    table.run_for(std::time::Duration::from_secs(8));
+    for seat in 0..8 {
+        assert_eq!(footage(&table, seat), (Vec::from_iter(-1..=120), (seat < 4).then_some(70)));
+    }
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

@@ -61,7 +61,7 @@ fn rulings(request: Signed<JoinRequest>) -> Vec<Ruling> {
             teams: vec![1, 2],
         },
         Ruling::Admit(request),
-        Ruling::Strike { after: frame, out: seat(6).into() },
+        Ruling::Strike(Strike { after: frame, out: seat(6).into(), kept: 3, short: seat(5) }),
         Ruling::Resume { frame, terms: terms() },
         Ruling::Record {
             frame,
@@ -87,8 +87,21 @@ fn report(need: Need, redundancy: Redundancy) -> Report {
         need,
         redundancy,
         decided: 11,
+<<<<<<< HEAD
         digest: Bytes([12; _]),
         legacy: Legacy { waited: 1, is_partial: true, spent: 3 },
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        digest: Bytes([12; _]),
+        legacy: Legacy { waited: 1, is_partial: true },
+=======
+        pledge: Pledge {
+            digest: Bytes([12; _]),
+            print: Bytes([13, 14]),
+            acknowledged: Some(PerSeat::usual(|seat| 4 * u8::from(seat))),
+            is_stopped: true,
+        },
+        legacy: Legacy { waited: 1, is_partial: true },
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         relays: Relays { needed, standby },
         unanchored,
         heard,
@@ -122,6 +135,7 @@ fn parts(context: &mut SigningContext) -> Vec<Part> {
     let claim = Claim { run, same: chain.link(frame + 3).map(|link| (3, link)) };
     let complaint = Complaint { turn: 1, checkpoint: frame, seat: seat(2) };
     let presence = Presence {
+        holds: Some((PerSeat::usual(u8::from), Bytes([3; _]))),
         term: 1,
         count: 2,
         due: frame,
@@ -136,7 +150,10 @@ fn parts(context: &mut SigningContext) -> Vec<Part> {
         Message::JoinRequest(request),
         Message::Complaint(signed(context, complaint)),
         Message::Naming(Certificate { body: complaint, signatures: vec![(seat(2), signature)] }),
-        Message::Halt(signed(context, Halt { turn: 1, after: frame })),
+        Message::Halt(signed(
+            context,
+            Halt { turn: 1, term: 2, after: frame, holds: PerSeat::usual(u8::from) },
+        )),
         Message::Polka(polka.clone()),
         Message::Checkpoint(signed(
             context,
@@ -177,9 +194,7 @@ fn parts(context: &mut SigningContext) -> Vec<Part> {
     use Redundancy::*;
     let needs = [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave].into_iter().cycle();
     parts.extend(
-        needs
-            .zip([Sparse, Light, Plain, Sometimes, Double])
-            .map(|it| Part::Report(report(it.0, it.1))),
+        needs.zip([Sparse, Light, Plain, Sometimes]).map(|it| Part::Report(report(it.0, it.1))),
     );
     parts.extend(messages.into_iter().map(|it| Part::Gossip(it.into())));
     parts

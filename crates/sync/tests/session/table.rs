@@ -25,10 +25,16 @@ pub struct Peer {
 }
 
 impl Peer {
+<<<<<<< HEAD
     /// Has the session read these controls in the next step.
     pub fn press(&mut self, controls: u64) {
         self.holding = Some(controls);
         self.wake = Some(Wake { at: Time(0), on_datagram: false });
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    pub fn is_done(&self) -> bool {
+        self.wake.is_none()
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 }
 
@@ -38,7 +44,15 @@ pub struct Table {
     pub loses: fn(usize, usize, u64) -> bool,
     roster: Roster,
     pub now: Time,
+<<<<<<< HEAD
     pub in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
+=======
+    /// When a wait fails the test.
+    pub give_up: Time,
+    in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 impl Table {
@@ -65,7 +79,14 @@ impl Table {
             Peer { session, status: Status::Lobby, paused: false, holding: None, wake }
         };
         let peers = keys.into_iter().enumerate().map(peer).collect();
-        Table { peers, loses: |_, _, _| false, roster, now: Time(0), in_flight: VecDeque::new() }
+        Table {
+            peers,
+            loses: |_, _, _| false,
+            roster,
+            now: Time(0),
+            give_up: GIVE_UP,
+            in_flight: VecDeque::new(),
+        }
     }
 
     pub fn seat(&self, index: usize) -> Seat {
@@ -82,7 +103,7 @@ impl Table {
 
     pub fn run_until(&mut self, done: impl Fn(&Table) -> bool) {
         while !done(self) {
-            assert!(self.now < GIVE_UP, "it never happened");
+            assert!(self.now < self.give_up, "it never happened");
             self.step();
         }
     }

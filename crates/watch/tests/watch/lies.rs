@@ -259,7 +259,7 @@ fn a_feed_that_withholds_certificates_is_not_followed_for_long() {
 /// Two seats die at once, so no frame can be decided without the strike.
 #[test]
 fn a_feed_that_hides_a_strike_is_left() {
-    let plan = plan(8, 22, "[[fault]]\nat_s = 3.0\nkind = \"kill\"\nseats = [6, 7]");
+    let plan = plan(8, 22, "[[fault]]\nat_s = 3.0\nkind = \"kill\"\nseats = [5, 6, 7]");
     let (fan, _) = watch_with(&plan, 0.0, |item, known| {
         let is_hidden = matches!(item, Item::Ruling(_)) && known.log.lineup().turn() > 0;
         if is_hidden { Vec::new() } else { item.to_bytes() }

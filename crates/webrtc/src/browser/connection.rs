@@ -4,19 +4,20 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use js_sys::Array;
-use skidline_sync::{MAX_DATAGRAM, Time};
+use js_sys::{Array, Reflect};
+use skidline_sync::Time;
 use wasm_bindgen::{JsCast, JsValue};
 use wasm_bindgen_futures::{JsFuture, spawn_local};
 use web_sys::{
     Event, RtcConfiguration, RtcDataChannel, RtcDataChannelInit, RtcDataChannelType,
-    RtcIceCandidateInit, RtcIceServer, RtcPeerConnection, RtcSdpType, RtcSessionDescriptionInit,
+    RtcIceCandidateInit, RtcIceServer, RtcIceTransportPolicy, RtcPeerConnection, RtcSdpType,
+    RtcSessionDescriptionInit,
 };
 
 use super::events::Listener;
 use super::{bytes_of, now};
 use crate::IceServer;
-use crate::switchboard::Connection;
+use crate::switchboard::{Connection, LONGEST_ON_A_CHANNEL};
 
 /// Bytes that are unsent. A datagram that had to wait behind more would be of no use.
 const MOST_BUFFERED: u32 = 4 * 1024;
@@ -25,7 +26,7 @@ pub struct Rtc {
     connection: RtcPeerConnection,
     channel: RtcDataChannel,
     news: Rc<News>,
-    _listeners: [Listener; 4],
+    _listeners: [Listener; 5],
 }
 
 /// What the browser has said of it.
@@ -33,21 +34,35 @@ pub struct Rtc {
 struct News {
     sdp: RefCell<Option<String>>,
     is_open: Cell<bool>,
+    verdicts: Verdicts,
     messages: RefCell<VecDeque<(Time, Option<Vec<u8>>)>>,
 }
 
-impl Connection for Rtc {
+pub struct Context {
     /// Gives the switchboard a turn.
-    type Context = Rc<dyn Fn()>;
+    pub turn: Rc<dyn Fn()>,
+    pub is_hidden: bool,
+    pub verdicts: Verdicts,
+}
+
+/// The relays that have lately given an address, or else an error, as the browser names them.
+type Verdicts = Rc<RefCell<Vec<(String, Option<u16>)>>>;
+
+impl Connection for Rtc {
+    type Context = Context;
 
     /// One that it refuses would cost every link. It also refuses when it has too many connections, whatever the server.
     fn objection(server: &IceServer) -> Option<&'static str> {
-        let takes = |servers| connect_by(servers).map(|it| it.close()).is_ok();
+        let takes = |servers| connect_by(servers, true).map(|it| it.close()).is_ok();
         (!takes(std::slice::from_ref(server)) && takes(&[])).then_some("this browser refuses it")
     }
 
-    fn new(turn: &Rc<dyn Fn()>, servers: &[IceServer], offer: Option<&str>) -> Option<Rtc> {
-        let connection = connect_by(servers).ok()?;
+    fn new(
+        Context { turn, is_hidden, verdicts }: &Context,
+        servers: &[IceServer],
+        offer: Option<&str>,
+    ) -> Option<Rtc> {
+        let connection = connect_by(servers, *is_hidden).ok()?;
         // Both ends make it, so that it needs no handshake of its own.
         let options = RtcDataChannelInit::new();
         options.set_ordered(false);
@@ -68,7 +83,7 @@ impl Connection for Rtc {
             JsFuture::from(its.set_local_description(&RtcSessionDescriptionInit::new(own))).await
         });
 
-        let news = Rc::<News>::default();
+        let news = Rc::new(News { verdicts: verdicts.clone(), ..News::default() });
         let listen = |target: &web_sys::EventTarget, name, handle: fn(&News, Event)| {
             let (news, turn) = (news.clone(), turn.clone());
             Listener::new(target, name, move |event| {
@@ -80,11 +95,25 @@ impl Connection for Rtc {
             listen(&connection, "icecandidate", |news, event| {
                 let connection = event.target().map(JsCast::unchecked_into::<RtcPeerConnection>);
                 news.sdp.replace(connection.and_then(|it| Some(it.local_description()?.sdp())));
+                let candidate = field(&event, "candidate");
+                let url = field(&candidate, "url")
+                    .as_string()
+                    .filter(|_| field(&candidate, "type") == "relay");
+                news.verdicts.borrow_mut().extend(url.map(|it| (it, None)));
+            }),
+            listen(&connection, "icecandidateerror", |news, event| {
+                // From 700 on they are the browser's own, for each network from which a server can't be reached.
+                let code =
+                    field(&event, "errorCode").as_f64().map(|it| it as u16).filter(|&it| it < 700);
+                let url = field(&event, "url").as_string().filter(|_| code.is_some());
+                news.verdicts.borrow_mut().extend(url.map(|it| (it, code)));
             }),
             listen(&channel, "open", |news, _| news.is_open.set(true)),
             listen(&channel, "close", |news, _| news.is_open.set(false)),
             listen(&channel, "message", |news, event| {
-                news.messages.borrow_mut().push_back((now(), bytes_of(&event, MAX_DATAGRAM)));
+                news.messages
+                    .borrow_mut()
+                    .push_back((now(), bytes_of(&event, LONGEST_ON_A_CHANNEL)));
             }),
         ];
         Some(Rtc { connection, channel, news, _listeners })
@@ -130,10 +159,17 @@ impl Drop for Rtc {
     }
 }
 
-fn connect_by(servers: &[IceServer]) -> Result<RtcPeerConnection, JsValue> {
+pub fn connect_by(servers: &[IceServer], is_hidden: bool) -> Result<RtcPeerConnection, JsValue> {
     let configuration = RtcConfiguration::new();
     configuration.set_ice_servers(&servers.iter().map(in_js).collect::<Array>());
+    if is_hidden {
+        configuration.set_ice_transport_policy(RtcIceTransportPolicy::Relay);
+    }
     RtcPeerConnection::new_with_configuration(&configuration)
+}
+
+pub fn field(object: &JsValue, name: &str) -> JsValue {
+    Reflect::get(object, &name.into()).unwrap_or_default()
 }
 
 fn in_js(server: &IceServer) -> RtcIceServer {

@@ -9,9 +9,11 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use skidline_sync::{
-    Abandonment, Ending, Feed, Frame, Game, Node, Obstacle, Roster, Schedule, Seat, Seats, Session,
-    Setup, SetupError, Simulation, Stats, Status, View, Wake,
+    Abandonment, Ending, Feed, Frame, Game, Holdup, Node, NotOverdue, Obstacle, Roster, Schedule,
+    Seat, Seats, Session, Setup, SetupError, Simulation, Stats, Status, Summarizer, Summary, View,
+    Wake,
 };
+use skidline_trace::{Refresh, Settings, Tracer, Witness};
 
 use super::events::Alarm;
 use super::{now, refresh_time, window};
@@ -40,17 +42,21 @@ pub enum StartError {
 /// While its tab is hidden it does nothing, as if its process were paused, unless it has left. Dropping it is a crash: to go politely,
 /// [`leave`](Player::leave) and refresh until it [is done](Player::is_done). It saves nothing.
 pub struct Player<G: Game> {
-    simulation: Simulation<G>,
+    simulation: Simulation<Witness<G>>,
+    settings: Settings,
     roster: Roster,
     ending: Option<Ending>,
+    summarizer: Summarizer,
     talker: Rc<RefCell<Talker>>,
 }
+
+type Listener = Box<dyn FnMut(&Feed)>;
 
 struct Talker {
     node: Node,
     links: Claim,
     feeds: Vec<Feed>,
-    listener: Box<dyn FnMut(&Feed)>,
+    listeners: Vec<Listener>,
     /// `None` once it is done.
     wake: Option<Wake>,
     has_left: bool,
@@ -60,8 +66,9 @@ struct Talker {
 impl<G: Game> Player<G> {
     /// Joins a race, or after a reload rejoins it with the same key and a fresh life.
     pub fn start(game: G, setup: Setup, endpoint: &Endpoint) -> Result<Player<G>, StartError> {
+        let (config, game) = (setup.config.clone(), Witness { game, tracer: None });
         let (node, simulation) = Session::new(game, setup, now())?.split(Schedule::TwoThreads);
-        let roster = node.roster().clone();
+        let (settings, roster) = (Settings::new(node.seat(), &config), node.roster().clone());
         roster.first_life(node.seat()).ok_or(StartError::NoFirstLives)?;
         let talker = Rc::new_cyclic(|talker: &Weak<RefCell<Talker>>| {
             let call = |method: fn(&mut Talker)| {
@@ -73,13 +80,20 @@ impl<G: Game> Player<G> {
                 node,
                 links: Claim::new(endpoint, &roster, roster.seats()),
                 feeds: Vec::new(),
-                listener: Box::new(|_| ()),
+                listeners: Vec::new(),
                 wake: Some(Wake { at: now(), on_datagram: true }),
                 has_left: false,
                 alarm: Alarm::new(call(Talker::turn)),
             })
         });
-        Ok(Player { simulation, roster, ending: None, talker })
+        Ok(Player {
+            simulation,
+            settings,
+            roster,
+            ending: None,
+            summarizer: Summarizer::default(),
+            talker,
+        })
     }
 
     /// Takes the controls as they are now, runs the physics that is due, and says what to draw.
@@ -87,21 +101,39 @@ impl<G: Game> Player<G> {
     /// Call it in each `requestAnimationFrame` until it [is done](Player::is_done). It fails only if the game
     /// gives a [`BadRanking`](skidline_sync::BadRanking), and the player is then out of the race.
     pub fn refresh(&mut self, input: G::Input) -> io::Result<View<'_, G::State>> {
+<<<<<<< HEAD
         // A hidden tab's display has no refreshes.
         let began = if is_hidden() { now() } else { refresh_time() };
         let mut talker = self.talker.borrow_mut();
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        let (began, mut talker) = (refresh_time(), self.talker.borrow_mut());
+=======
+        let (began, called, mut talker) = (refresh_time(), now(), self.talker.borrow_mut());
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         self.simulation.handle_refresh(began, input);
         talker.node.handle_feedback(self.simulation.poll_feedback());
         talker.turn();
-        talker.feeds.drain(..).for_each(|feed| self.simulation.handle_feed(feed));
+        let seat = talker.node.seat();
+        for feed in talker.feeds.drain(..) {
+            self.summarizer.handle_feed(seat, &feed);
+            self.simulation.handle_feed(feed);
+        }
         let deadline = now() + CATCH_UP;
-        self.simulation.tick(began, || now() < deadline);
+        let shown = self.simulation.tick(began, || now() < deadline);
         if let Some(mistake) = self.simulation.mistake() {
             talker.wake = None;
             return Err(io::Error::new(io::ErrorKind::InvalidData, mistake));
         }
         talker.node.handle_feedback(self.simulation.poll_feedback());
         self.ending = self.ending.take().or_else(|| talker.node.ending().cloned());
+        let (stats, waiting_for) = (talker.node.stats(), talker.node.waiting_for());
+        let (status, has_left) = (self.simulation.status(), self.simulation.is_muted());
+        if !has_left {
+            self.summarizer.handle_refresh(began, status, shown, &stats);
+        }
+        let shown = shown.filter(|_| !has_left).map(|it| (began, it));
+        let refresh = Refresh { began: called, shown, status, waiting_for, stats: &stats };
+        self.simulation.game_mut().handle_refresh(refresh, self.ending.as_ref());
         Ok(self.simulation.view())
     }
 
@@ -123,6 +155,22 @@ impl<G: Game> Player<G> {
         self.talker.borrow_mut().has_left = true;
     }
 
+    /// Leaves, and lets the player drive on from the last settled state, with all in touch who do so too. The other seats have no inputs.
+    ///
+    /// Offer it once the [holdup](Player::holdup) is overdue, and say that it counts as quitting if the others raced on.
+    /// It is no result: nothing of it is signed or saved, and [`Game::settled`] is not called. Leaving stops it.
+    pub fn finish_unranked(&mut self) -> Result<(), NotOverdue> {
+        let (seat, holdup) = (self.seat(), self.holdup());
+        self.simulation.finish_unranked(seat, holdup)?;
+        self.with_node(Node::leave);
+        Ok(())
+    }
+
+    /// Whether the view is of an [unranked finish](Player::finish_unranked).
+    pub fn is_unranked(&self) -> bool {
+        self.simulation.is_unranked()
+    }
+
     /// Whether it has been told to [`leave`](Player::leave).
     pub fn has_left(&self) -> bool {
         self.simulation.is_muted()
@@ -138,10 +186,22 @@ impl<G: Game> Player<G> {
         self.with_node(|node| node.abandonment().cloned())
     }
 
+    /// As [`Node::late_proof`].
+    pub fn late_proof(&self) -> Option<skidline_sync::LateProof> {
+        self.with_node(|node| node.late_proof())
+    }
+
     /// Whether nothing is left to do. That is a little after the ending, as a peer stays for stragglers.
     pub fn is_done(&self) -> bool {
         let talker = self.talker.borrow();
-        talker.wake.is_none() && self.ending.is_some() == talker.node.ending().is_some()
+        talker.wake.is_none()
+            && self.ending.is_some() == talker.node.ending().is_some()
+            && !self.simulation.is_racing_unranked()
+    }
+
+    /// How the race has gone so far, as a league collects it.
+    pub fn summary(&self) -> Summary {
+        self.summarizer.summary(&self.stats(), self.ending())
     }
 
     /// As [`Session::stats`].
@@ -152,6 +212,11 @@ impl<G: Game> Player<G> {
     /// As [`Node::obstacle`].
     pub fn obstacle(&self) -> Option<Obstacle> {
         self.with_node(|node| node.obstacle())
+    }
+
+    /// As [`Node::holdup`]: who is missing, and how long they have left.
+    pub fn holdup(&self) -> Option<Holdup> {
+        self.with_node(|node| node.holdup())
     }
 
     /// As [`Node::waiting_for`].
@@ -171,17 +236,32 @@ impl<G: Game> Player<G> {
 
     /// The game.
     pub fn game(&self) -> &G {
-        self.simulation.game()
+        &self.simulation.game().game
     }
 
     /// The same, to change. Nothing that affects its physics may change.
     pub fn game_mut(&mut self) -> &mut G {
-        self.simulation.game_mut()
+        &mut self.simulation.game_mut().game
+    }
+
+    /// Hands the race's trace to `write`, some whole lines at a time. Call it before the first refresh.
+    ///
+    /// The commands `check` and `report` read it.
+    pub fn trace(&mut self, write: impl Fn(&[u8]) + Send + Sync + 'static) {
+        let wall = Duration::from_micros(now().0);
+        let tracer = Tracer::start(
+            self.settings,
+            self.roster.seats().len(),
+            (now, wall),
+            move |lines, _| write(lines),
+        );
+        self.overhear(tracer.listener::<G::Input>());
+        self.simulation.game_mut().tracer = Some(tracer);
     }
 
     /// Shows `listener` each feed as the node gives it up, which may be between two refreshes.
     pub fn overhear(&mut self, listener: impl FnMut(&Feed) + 'static) {
-        self.talker.borrow_mut().listener = Box::new(listener);
+        self.talker.borrow_mut().listeners.push(Box::new(listener));
     }
 
     /// Lends the half that talks, for example to [take the replay](Node::take_replay). Don't tick or feed it.
@@ -189,6 +269,8 @@ impl<G: Game> Player<G> {
         borrow(&mut self.talker.borrow_mut().node)
     }
 }
+
+skidline_sync::impl_play!(Player);
 
 impl Talker {
     fn handle_datagram(&mut self) {
@@ -213,7 +295,7 @@ impl Talker {
         }
         self.node.tick(now(), |to, datagram| self.links.send(to, datagram));
         let feed = self.node.poll_feed();
-        (self.listener)(&feed);
+        self.listeners.iter_mut().for_each(|listener| listener(&feed));
         self.feeds.push(feed);
         self.wake =
             self.node.wake().map(|wake| if is_behind { Wake { at: now(), ..wake } } else { wake });

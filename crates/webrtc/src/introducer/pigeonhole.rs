@@ -9,13 +9,13 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use axum::body::Bytes;
+use skidline_net::now;
 use skidline_sync::{PublicKey, Time};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::allowance::Allowance;
 use crate::letter::LONGEST_MESSAGE;
-use crate::now;
 
 /// An offer is repeated each second, so the keys that matter stay among the latest.
 const MOST_EXPECTED: usize = 16;

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 
 use skidline_sync::SecretKey;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::{self, WebSocket, client};
 
 use super::*;
@@ -89,6 +90,39 @@ fn letters_are_paced_on_their_readers_line() {
         seat.next_writer();
     }
     assert!(began.elapsed() >= Duration::from_secs(2), "it took {:?}", began.elapsed());
+}
+
+/// Or one stranger could fill a relay, by calling again for each new quota.
+#[test]
+fn all_logins_of_one_network_share_a_quota() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let server = listener.local_addr().unwrap();
+    let relay =
+        IceServer { url: "turn:127.0.0.1".into(), username: "".into(), password: "".into() };
+    let (ice_servers, relay_secret) = (vec![relay], Some("hush".into()));
+    std::thread::spawn(|| {
+        Introducer { ice_servers, relay_secret, ..Default::default() }.serve(listener)
+    });
+    let user = |forwarded: &str| {
+        let mut request = format!("ws://{server}/meet/room").into_client_request().unwrap();
+        request.headers_mut().insert("x-forwarded-for", forwarded.parse().unwrap());
+        let mut socket = client(request, TcpStream::connect(server).unwrap()).unwrap().0;
+        let first = postcard::from_bytes(&socket.read().unwrap().into_data()).unwrap();
+        let Down::Challenge { ice_servers, .. } = first else { panic!("no challenge") };
+        ice_servers[0].username.split_once(':').unwrap().1.to_owned()
+    };
+    for same in ["192.0.2.1", "::ffff:192.0.2.1", "192.0.2.9, 192.0.2.1"] {
+        assert_eq!(user("192.0.2.1"), user(same));
+    }
+    assert_eq!(user("2001:db8:0:1::1"), user("2001:db8:0:2::2"));
+    assert_ne!(user("2001:db8::1"), user("2001:db8:0:100::1"));
+    assert_ne!(user("192.0.2.1"), user("192.0.2.2"));
+    assert_ne!(user("unknown"), user("unknown"));
+
+    let mut forged = HeaderMap::new();
+    forged.insert("x-forwarded-for", HeaderValue::from_static("192.0.2.2"));
+    assert_eq!(user_at(HOME, &forged), user("192.0.2.1"));
+    assert_eq!(user_at([10, 0, 0, 1].into(), &forged), user("192.0.2.2"));
 }
 
 const HOME: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));

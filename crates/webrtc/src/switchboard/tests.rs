@@ -157,6 +157,29 @@ fn two_that_dial_at_once_end_with_one_link_and_keep_it_while_idle() {
     assert_eq!(world.connections(), (3, 2));
 }
 
+/// The introducer passes on a stranger's letters after those of a key that their reader has written to.
+#[test]
+fn an_offer_that_is_overtaken_by_its_writers_answer_does_not_hold_up_the_link() {
+    let mut world = World::of(2);
+    world.want(0, 1);
+    world.want(1, 0);
+    let (higher, now) = (usize::from(key(0).public() < key(1).public()), world.now());
+    let written = |world: &mut World, peer: usize| {
+        world.boards[peer].tick(now);
+        match postcard::from_bytes(&world.boards[peer].poll_outbox().pop().unwrap()) {
+            Ok(Up::Letter(letter)) => letter,
+            _ => panic!("it has written no letter"),
+        }
+    };
+    let [given_up, offer] = [higher, 1 - higher].map(|peer| written(&mut world, peer));
+    world.deliver(offer);
+    let answer = written(&mut world, higher);
+    world.deliver(answer);
+    world.deliver(given_up);
+    world.run(50);
+    assert!(world.carries(0, 1) && world.carries(1, 0));
+}
+
 #[test]
 fn either_end_is_linked_again_at_once_after_a_restart_however_long_it_was_away() {
     for (peer, away_ms) in [(0, 0), (1, 0), (0, 4_500), (1, 4_500)] {
@@ -263,7 +286,9 @@ fn a_rival_who_keeps_breaking_its_link_gets_few_connections_made() {
     let mut world = World::pair();
     for _ in 0..1_000 {
         let link = &mut world.boards[0].peers.values_mut().next().unwrap().link;
-        link.iter().for_each(|(_, Fake(wires, own, _))| wires.borrow_mut()[*own].is_broken = true);
+        link.iter().for_each(|Attempt { connection: Fake(wires, own, _), .. }| {
+            wires.borrow_mut()[*own].is_broken = true
+        });
         // It answers any number of offers.
         world.boards[1].peers.values_mut().for_each(|peer| peer.answers = CONNECTIONS);
         world.run(60);
@@ -343,7 +368,23 @@ fn a_loss_of_the_introducer_shows_after_it_is_found_again() {
     assert_ne!(board.introduction().unwrap(), first);
 }
 
-/// A lobby wants no link, and has only letters.
+#[test]
+fn a_lobby_whose_links_all_work_notices_a_mute_introducer_until_its_race_begins() {
+    for is_racing in [false, true] {
+        let mut world = World::of(2);
+        let (now, role) = (world.now(), if is_racing { Role::Seat } else { Role::Wanted });
+        world.boards[0].connect(now, key(1).public(), role);
+        world.boards[1].connect(now, key(0).public(), role);
+        world.boards[0].awaits_newcomers = true;
+        world.run(1000);
+        world.is_down = true;
+        world.run(6000);
+        assert!(world.boards[0].is_linked(world.now(), &key(1).public()));
+        assert_eq!(world.boards[0].is_introducer_mute(world.now()), !is_racing);
+    }
+}
+
+/// An empty lobby wants no link, and has only letters.
 #[test]
 fn an_endpoint_in_a_lobby_notices_a_mute_introducer_too() {
     for is_down in [true, false] {

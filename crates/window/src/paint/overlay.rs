@@ -29,6 +29,8 @@ pub fn draw(canvas: &mut Canvas, scene: &Scene) {
             canvas.plate((MIDDLE - width / 2.0, 190.0), (width, 52.0), INK.faded(0.85));
             canvas.text((MIDDLE, 226.0), &format!("{reason}…"), Type::centred(28, WHITE));
         }
+        Stage::Overdue(reason) => choices(canvas, reason),
+        Stage::Unranked => canvas.text((MIDDLE, 130.0), "UNRANKED", Type::centred(36, RED)),
         Stage::Lobby(lines) => {
             curtain(canvas, scene);
             lobby(canvas, lines);
@@ -44,6 +46,19 @@ pub fn draw(canvas: &mut Canvas, scene: &Scene) {
         let warning = format!("NOT SAVED: {}", files.join(", "));
         canvas.text((MIDDLE, HEIGHT as f32 - 10.0), &warning, Type::centred(18, RED));
     }
+}
+
+fn choices(canvas: &mut Canvas, reason: &str) {
+    // A page has buttons for them.
+    let choices = match cfg!(target_arch = "wasm32") {
+        true => "You can wait on, finish unranked, or leave",
+        false => "Wait on, or press ENTER to finish unranked, or ESC to leave",
+    };
+    let warning = "If the others turn out to have raced on, either counts as quitting";
+    canvas.plate((MIDDLE - 400.0, 170.0), (800.0, 130.0), INK.faded(0.85));
+    canvas.text((MIDDLE, 208.0), reason, Type::centred(28, WHITE));
+    canvas.text((MIDDLE, 246.0), choices, Type::centred(22, GOLD));
+    canvas.text((MIDDLE, 280.0), warning, Type::centred(20, WHITE));
 }
 
 fn curtain(canvas: &mut Canvas, scene: &Scene) {

@@ -386,8 +386,7 @@ NO_DUEL = (
     ),
     *("stop-quorum-31-40", "stop-quorum-57-66", "start-by-restart"),
 )
-NAMES = [f"p{n}-{kind}" for kind in KINDS for n in (2, 3, 4, 5, 8) if n > 2 or kind not in NO_DUEL]
-NAMES.append("p7-old-resignations")
+NAMES = [f"p{n}-{kind}" for kind in KINDS for n in range(2, 13) if n > 2 or kind not in NO_DUEL]
 
 
 def draw(name, rng, seed):

@@ -7,7 +7,8 @@ from . import disks, endings, figures, frames, results, seats
 def judge(folder, case):
     r = Record(folder, case)
     results.check_all_disks(r)
-    disks.check(r)
+    if case.way == "udp":  # only `peer` has its syncs logged
+        disks.check(r)
     endings.check(r)
     if len(r.starts) <= 1 and len(r.statements) <= 1:  # or there is no one history to hold the rest to
         frames.check(r)

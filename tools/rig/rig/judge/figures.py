@@ -8,7 +8,8 @@ MOST_PROXY_LATE_MS = 2000
 
 
 def take(r):
-    rows = [list(map(float, line.split())) for line in (r.folder / "proxy.log").read_text().splitlines()]
+    log = (r.folder / "proxy.log").read_text() if r.case.way == "udp" else "0 0"
+    rows = [list(map(float, line.split())) for line in log.splitlines()]
     proxy_late = max(row[1] for row in rows)
     assert proxy_late < MOST_PROXY_LATE_MS, f"the proxy stood still for {proxy_late:.0f} ms: {r.broken}"
     if r.case.may_go is not None:  # the cases that are about the network

@@ -17,6 +17,7 @@ def check(r):
         check_process(r, s, life, must_load=life is not r.traces[s][0] and first_input < life[0]["t"])
     for s in r.seats if r.history else ():
         check_signed(r, s)
+    check_delays(r)
     if r.case.calm:
         check_calm(r)
 
@@ -44,8 +45,6 @@ def check_process(r, s, life, must_load):
                 last_shown = e["frame"]
             case "input":
                 r.hold("P10 input before load", not must_load, (s, e))
-            case "delay":
-                r.hold("P23 delay over 16", e["frames"] <= 16, (s, e))
             case "checkpoint":
                 check_certificate(r, "P1 bad checkpoint", s, e)
             case "load":
@@ -90,10 +89,35 @@ def check_inputs_against_rulings(r):
             r.hold("P6 input not as ruled", counts == (it.inputs[s] is not None), (s, frame))
 
 
+def check_delays(r):
+    """Only a way out that is held up earns over 10 frames more. That takes a fault, a poor line or a starved peer."""
+    case, delays = r.case, r.lines("delay")
+    least = min([case.input_delay, *(e["frames"] for e in delays)])  # a league or a host fits its own
+    is_hindered = case.steps or case.poor or case.has_thin_lines or any(us > S / 30 for _, us in r.hold_ups())
+    most = 16 if is_hindered else 10
+    for e in delays:
+        r.hold(f"P23 over {most} frames of extra delay", e["frames"] <= least + most, e)
+
+
 def check_calm(r):
+<<<<<<< HEAD
     """These promises are to a timely machine, so a hold of two frames just before a break tells it apart."""
     losses = r.lines("ruling") + r.lines("drop")
     delays = [e for e in r.lines("delay") if e["frames"] != 6]
     for claim, lines in (("P22 calm seat lost an input", losses), ("P23 longer delay on a good line", delays)):
         first = min((e["t"] for e in lines), default=r.ended)
         r.hold_in_time(claim, not lines, first - 3 * S, first + S, lines[:3], starved_us=S / 30)
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    """These promises are to a timely machine, so one that the rig's own load held up has none."""
+    if max((e["us"] for e in r.lines("held")), default=0) < S / 30:
+        losses = r.rulings + r.lines("drop")
+        r.hold("P22 calm seat lost an input", not losses, losses[:3])
+        r.hold("P23 longer delay on a good line", all(e["frames"] == 6 for e in r.lines("delay")), r.lines("delay"))
+=======
+    """These promises are to a timely machine, so one that the rig's own load held up has none."""
+    if max((e["us"] for e in r.lines("held")), default=0) < S / 30:
+        losses = r.rulings + r.lines("drop")
+        r.hold("P22 calm seat lost an input", not losses, losses[:3])
+        delays = r.lines("delay")
+        r.hold("P23 longer delay on a good line", all(e["frames"] == r.case.input_delay for e in delays), delays)
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)

@@ -30,6 +30,8 @@ def check_all_disks(r):
     rankings = [(path.parent.name, json.loads(it["statement"]).get("ranking")) for path, it in r.results.items()]
     r.hold("P18 two results", len(r.statements) == 1, rankings)
     r.hold("P45 two identities", len(r.statements) == 1)
+    for note in r.of("counted"):
+        r.hold("P50 the league lacks the result", note["statement"] in r.statements, note)
     first, result = next(iter(r.results.items()))
     status, text = r.skidline("verify", first)
     r.hold("P44 verify refuses", status == 0, text)
@@ -40,7 +42,7 @@ def check_all_disks(r):
     r.hold("P44 verify takes a changed result", status == 1, text)
     for other in [path for path, it in r.results.items() if it["statement"] != result["statement"]][:1]:
         status, text = r.skidline("verify", first, other)
-        r.hold("P47 conflict", status == 1 and "conflict" in text and not re.search(r"seat \d, key", text), text)
+        r.hold("P47 conflict", status == 1 and "conflict" in text and not re.search(r"seat \d+, key", text), text)
 
 
 def admitted(r):

@@ -47,9 +47,10 @@ impl Contest {
         let race_plans = plans(scenario, 0..races);
         let trial_plans = plans(&short, races..races + trials);
         let ours = Side::ours(&race_plans)?;
-        let trials = SETUPS.par_iter().map(|&setup| Side::theirs(&trial_plans, setup));
+        let deepened = |setup: Setup| setup.with_rollback(scenario.config.max_rollback);
+        let trials = SETUPS.par_iter().map(|&setup| Side::theirs(&trial_plans, deepened(setup)));
         let trials: Vec<Side> = trials.collect::<Result<_>>()?;
-        let chosen = choose(scenario, &trials, &ours);
+        let chosen = deepened(choose(scenario, &trials, &ours));
         let theirs = Side::theirs(&race_plans, chosen)?;
         Ok(Contest { scenario: scenario.name.clone(), ours, theirs, chosen, trials })
     }
@@ -67,7 +68,8 @@ fn trial_seconds(scenario: &Scenario) -> f64 {
 
 /// The least median stall, and of equals the one with least lag, then the fastest.
 fn choose(scenario: &Scenario, trials: &[Side], ours: &Side) -> Setup {
-    let we_lag = ours.median(Figure::LagMedianFrames) > LAG_LIMIT;
+    let saved = f64::from(SETUPS[0].input_delay) - f64::from(scenario.config.input_delay);
+    let we_lag = ours.median(Figure::LagMedianFrames) + saved > LAG_LIMIT;
     let fair = |&(setup, side): &(&Setup, &Side)| {
         // Throwing a steady player out of a race without faults is no way to be smooth.
         let sound = side.mishaps.is_empty() || !scenario.faults.is_empty();

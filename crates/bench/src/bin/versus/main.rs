@@ -37,6 +37,11 @@ struct Arguments {
     /// Also write versus.md and images/versus.svg in this folder.
     #[arg(long)]
     out: Option<PathBuf>,
+    /// Gives both 8 frames of rollback and 6 less of input delay, as GGRS has by default, and prints only the results.
+    // It compares the two at six frames less lag. It is off since the page is of our default `Config`. Turn it on to judge
+    // `Config::responsive`. See `journal/responsive.md`.
+    #[arg(long, conflicts_with = "out")]
+    responsive: bool,
 }
 
 fn main() -> ExitCode {
@@ -44,19 +49,23 @@ fn main() -> ExitCode {
 }
 
 fn compare() -> Result<()> {
-    let Arguments { scenarios: files, races, trials, seed, out } = Arguments::parse();
+    let Arguments { scenarios: files, races, trials, seed, out, responsive } = Arguments::parse();
     ensure!(rival::clock::is_virtual(), "GGRS can't be given virtual time on this platform");
     rival::catch_panics();
     let mut scenarios = Scenario::load_all(&files)?;
     scenarios.iter_mut().for_each(|scenario| scenario.game.display_hz = DISPLAY_HZ);
     scenarios.iter().try_for_each(rival::check_supported)?;
+    for scenario in scenarios.iter_mut().filter(|_| responsive) {
+        scenario.config = scenario.config.responsive();
+    }
 
     let hold = |scenario| Contest::hold(scenario, Seed(seed), races.get(), trials.get());
     let contests: Vec<Contest> = scenarios.par_iter().map(hold).collect::<Result<_>>()?;
 
     let arguments = std::env::args().skip(1).collect::<Vec<_>>().join(" ");
     let command = format!("cargo run --release -p skidline-bench --bin versus -- {arguments}");
-    let page = table::page(&contests, &command);
+    let page =
+        if responsive { table::summary(&contests) } else { table::page(&contests, &command) };
     to_stdout(format_args!("{page}"));
     if let Some(out) = out {
         fs::create_dir_all(out.join("images"))?;
@@ -67,10 +76,10 @@ fn compare() -> Result<()> {
 }
 
 /// Without faults GGRS must agree with itself and keep to the rollback, or it was driven wrongly.
-fn check_sound(scenario: &Scenario, Contest { ours, theirs, .. }: &Contest) -> Result<()> {
+fn check_sound(scenario: &Scenario, Contest { ours, theirs, chosen, .. }: &Contest) -> Result<()> {
     let name = &scenario.name;
     ensure!(ours.mishaps.is_empty(), "{name}: Skidline broke a promise");
-    let sound = theirs.mishaps.is_empty() && theirs.deepest_rollback <= 2;
+    let sound = theirs.mishaps.is_empty() && theirs.deepest_rollback <= chosen.max_rollback;
     ensure!(
         sound || !scenario.faults.is_empty(),
         "{name}: the comparison is unsound, as its note says"

@@ -34,6 +34,11 @@ pub fn page(contests: &[Contest], command: &str) -> String {
     )
 }
 
+/// The results alone, without the page's words about the default settings.
+pub fn summary(contests: &[Contest]) -> String {
+    format!("{}\n{}", results(contests), contests.iter().map(notes).collect::<String>())
+}
+
 fn results(contests: &[Contest]) -> String {
     let head = "scenario,library,median stall,p99 stall,median freeze,p99 freeze,\
                 bystander stall,bystander freeze,lag in frames,frames/s,upload kbit/s";
@@ -69,14 +74,14 @@ fn bystanders(side: &Side, figure: Figure, digits: usize, unit: &str) -> String 
 }
 
 /// What the table doesn't show: what went wrong, and what a stall figure cost.
-fn notes(Contest { scenario, ours, theirs, .. }: &Contest) -> String {
+fn notes(Contest { scenario, ours, theirs, chosen, .. }: &Contest) -> String {
     let mut notes = Vec::new();
     for (library, side) in [("Skidline", ours), ("GGRS", theirs)] {
         let races = side.tally.races;
         let had = |(what, count)| format!("{library} had {what} in {count} of {races} races.");
         notes.extend(side.mishaps.iter().map(had));
     }
-    if theirs.deepest_rollback > 2 {
+    if theirs.deepest_rollback > chosen.max_rollback {
         notes.push(format!("GGRS rolled back up to {} frames.", theirs.deepest_rollback));
     }
     let dropped = ours.tally.mean_dropped_percent.get();

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use skidline_sync::wire::{
-    Cell, CheckpointVote, Halt, Height, JoinRequest, MIN_RUN, Message, Part, Proof, Ruling,
+    Cell, CheckpointVote, Halt, Height, JoinRequest, MIN_RUN, MOST_DROPS, Message, Part, Proof,
+    Ruling, Strike,
 };
 use skidline_sync::{Bytes, Frame, Outcome, PerSeat, Seat, Time};
 
@@ -35,16 +36,18 @@ pub(super) struct Bout {
     pub leader: Seat,
     /// The leader has driven the wedge, as every liar can tell from the votes that follow.
     pub has_split: bool,
+    /// It is one of many, so it can afford to miss its moment.
+    is_repeated: bool,
     halts: PerSeat<Option<Frame>>,
     ripe_at: Option<Time>,
 }
 
 impl Bout {
-    pub fn new(wedge: Wedge, turn: &Turn) -> Bout {
+    pub fn new(wedge: Wedge, is_repeated: bool, turn: &Turn) -> Bout {
         let (forger, (has_split, halts, ripe_at)) = (turn.forger, Default::default());
         let racing = (turn.gang & forger.active()).iter().filter(|_| wedge == Wedge::Strike);
         let leader = racing.chain(turn.gang).next().expect("it is in its own gang");
-        Bout { wedge, height: forger.log.height(), leader, has_split, halts, ripe_at }
+        Bout { wedge, height: forger.log.height(), leader, has_split, is_repeated, halts, ripe_at }
     }
 
     pub fn is_open(&self, turn: &Turn) -> bool {
@@ -93,7 +96,10 @@ impl Bout {
         let (genuine, term) = forger.request.zip(forger.log.lineup().next_term(forger.me))?;
         let case =
             |life| (Ruling::Admit(forger.sign(JoinRequest { life, term, ..genuine })), Vec::new());
-        self.is_ripe(turn.now).then(|| [genuine.life, Bytes::of(&[term])].map(case))
+        // Once all have prevoted the record of its suspension, that round can't be split.
+        let is_last_moment = self.is_repeated && forger.drops >= MOST_DROPS - 1;
+        (is_last_moment || self.is_ripe(turn.now))
+            .then(|| [genuine.life, Bytes::of(&[term])].map(case))
     }
 
     /// The honest seats have each other's halts, and wait for those of the other liars. The victims
@@ -108,10 +114,10 @@ impl Bout {
         let more = Vec::from_iter(forger.sent.between(early, early + 3 * MIN_RUN));
         let Some(Part::Inputs(newest)) = more.last() else { return None };
         let case = |after, mut parts: Vec<Part>| {
-            let halt = Halt { turn: forger.log.lineup().turn(), after };
+            let halt = Halt::bare(forger.log.lineup().turn(), after);
             parts
                 .extend(turn.gang.iter().map(|by| gossip(Message::Halt(forger.sign_as(by, halt)))));
-            (Ruling::Strike { after, out: self.leader.into() }, parts)
+            (Ruling::Strike(Strike::bare(after, self.leader.into())), parts)
         };
         Some([case(early, Vec::new()), case(newest.last().min(early + MIN_RUN), more.clone())])
     }

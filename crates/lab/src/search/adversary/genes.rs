@@ -53,6 +53,7 @@ fn edit(draw: &mut Draw, kind: PartKind) -> Option<Edit> {
         _ if PartKind::SETS.contains(&field) => {
             (draw.one_of(&[Change::Include, Change::Exclude, Change::Toggle]), 0)
         }
+        _ if PartKind::FLAGS.contains(&field) => (Change::Set, draw.one_of(&[0, 0, 1])),
         0 => (Change::Erase, 0),
         1 | 2 => (Change::Set, draw.one_of(&[0, 0, 1, 2, 255, 65_535, 2_000_000_000])),
         3 => (Change::Add, i64::from(scale(draw, 1, 100_000)) * draw.one_of(&[-1, 1])),

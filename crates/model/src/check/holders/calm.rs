@@ -1,15 +1,16 @@
 //! The calm: the liars fall silent, the living hear one another, and every timer runs out.
 
 use itertools::Itertools;
-use skidline_sync::wire::quorum;
+use skidline_sync::wire::{Ruling, quorum};
 use skidline_sync::{Frame, Seat, Seats};
 
-use super::fate::Fate;
+use super::code::{Progress, count};
 use super::process::Process;
 use super::signed::{FARTHEST_VERDICT, Group, Held, PerStream};
-use super::strike::{Strike, Voter};
+use super::strike::Voter;
 use super::world::World;
 use crate::check::Claim;
+use crate::check::log::OVERDUE;
 
 /// Rounds after which a calm that still has something to do is going round in circles.
 const MOST_ROUNDS: usize = 80;
@@ -99,31 +100,24 @@ impl World {
             self.halts.extend(halt.map(|it| (liar, it)));
         }
         let (public, named, quorum) = (&self.public, self.named, self.public.log().lineup.quorum());
-        let halts = self.halts.iter().copied().sorted().dedup_by(|a, b| a.0 == b.0).collect_vec();
-        let voters = self.voters().filter_map(|process| {
-            Some(Voter {
-                public,
-                process,
-                own: process.halt?,
-                others: &halts,
-                sure: process.sure(public),
-            })
+        let halts = self.halts.clone();
+        let voter = |it| Some(Voter::new((public, it), named, (it.halt?, &halts)));
+        let voters = self.voters().filter_map(voter).collect_vec();
+        let carried = voters.iter().find_map(|by| {
+            let Ruling::Strike(strike) = by.halts.strike(by)? else { return None };
+            let votes = voters.iter().filter(|it| it.halts.allow(*it, &strike)).count();
+            let next = by.prospects(strike.halted()).nth(strike.kept.into())?;
+            (votes >= quorum).then_some((strike, next.active()))
         });
-        let voters = voters.collect_vec();
-        let accepts = |voter: &Voter, it: &Strike| {
-            let next = voter.prospects(it.halted).nth((it.after - it.halted) as usize);
-            next.is_some_and(|next| voter.allows(it, &next, named))
-        };
-        let is_carried = |it: &Strike| voters.iter().filter(|by| accepts(by, it)).count() >= quorum;
-        let carried =
-            voters.iter().filter_map(|it| it.proposal(named)).find(|it| is_carried(&it.0));
-        if let Some((strike, next)) = carried {
-            self.strike(strike, next.roll.active());
+        if let Some((strike, active)) = carried {
+            self.strike(strike, active);
             return true;
         }
         let complaints = match named.is_empty() {
             true => self.voters().map(|it| self.lost(it)).collect_vec(),
-            false => voters.iter().map(|it| it.missing(named)).collect_vec(),
+            false => {
+                voters.iter().map(|it| it.halts.missing(it, Seats::NONE, OVERDUE)).collect_vec()
+            }
         };
         self.run.tell(|| format!("halts {halts:?}, and complaints of {complaints:?}"));
         let is_named = |seat| complaints.iter().filter(|it| it.contains(seat)).count() >= quorum;
@@ -138,9 +132,9 @@ impl World {
             self.voters().any(|it| Some(it.id()) == roll.term(seat).map(|term| (seat, term)))
         };
         let silent = roll.active().filter(|seat| !is_signing(seat));
-        let waits = |seat| matches!(process.bench(public, None).fate(&roll, seat), Fate::Open(of) if !(of & silent).is_empty());
-        let is_stuck =
-            roll.frame() < public.limit && !roll.stands_still() && roll.active().iter().any(waits);
+        let waits = count(&roll, &process.bench(public, None))
+            .is_err_and(|it| !(it.streams & silent).is_empty());
+        let is_stuck = roll.frame() < public.limit && !roll.stands_still() && waits;
         if is_stuck { silent } else { Seats::NONE }
     }
 }

@@ -5,11 +5,10 @@ use std::borrow::Cow;
 use skidline_sync::wire::{Cell, Mark, Term, Terms};
 use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
-use super::code::{Roll, Rules, keeps};
-use super::fate::{Bench, Fate, since};
+use super::bench::Bench;
+use super::code::{Halt, Roll, Rules, count, holdings, is_firm, keeps};
 use super::heir::Heir;
 use super::signed::{BASE, FARTHEST_VERDICT, Held, INTERVAL, Log, PerStream, Public, Report};
-use super::strike::Halt;
 use crate::check::stream::StreamId;
 
 #[derive(Clone, Debug)]
@@ -39,9 +38,17 @@ pub enum Grounds {
     Holders,
 }
 
+pub const RULES: Rules = Rules { interval: INTERVAL, window: 600 };
+
 pub fn step(roll: &Roll, cells: &PerSeat<Option<Cell>>) -> Roll {
     let mut next = roll.clone();
+<<<<<<< HEAD
     next.step(cells, Rules::new(INTERVAL as u16, 10_000), &mut Vec::new());
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    next.step(cells, Rules { interval: INTERVAL, window: 600 }, &mut Vec::new());
+=======
+    next.step(cells, RULES, &mut Vec::new());
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     next
 }
 
@@ -106,13 +113,13 @@ impl Process {
     }
 
     pub fn bench<'a>(&'a self, public: &'a Public, own: Option<StreamId>) -> Bench<'a> {
-        Bench { public, holder: self, own }
+        Bench { public, holder: self, own, sees_all: false }
     }
 
     pub fn decide(&mut self, public: &Public) {
         while self.frame() < public.limit {
             let roll = self.present(public);
-            let cells = self.bench(public, Some(self.id())).count(&roll);
+            let cells = count(&roll, &self.bench(public, Some(self.id())));
             let Some(cells) = cells.ok().filter(|_| !roll.stands_still()) else { return };
             self.rolls.push(step(&roll, &cells));
         }
@@ -122,14 +129,14 @@ impl Process {
     pub fn sure(&self, public: &Public) -> Frame {
         let first = (public.stream(self.id()).signed() - FARTHEST_VERDICT).max(BASE);
         let is_last =
-            |&it: &Frame| self.bench(public, None).count(&self.after(public, it)).is_err();
+            |&it: &Frame| count(&self.after(public, it), &self.bench(public, None)).is_err();
         (first.0..self.frame().0).map(Frame).find(is_last).unwrap_or(self.frame())
     }
 
     /// The term that it asks for of `seat`, and the frame up to which it needs nothing. It skips a suspended seat's stream.
     pub fn follows(&self, public: &Public, roll: &Roll, seat: Seat) -> (Term, Frame) {
         let term = roll.term(seat).unwrap_or(self.log(public).latest(seat));
-        (term, self.held((seat, term)).after(since(roll, seat).map_or(roll.frame(), |it| it - 1)))
+        (term, self.held((seat, term)).after(roll.since(seat).map_or(roll.frame(), |it| it - 1)))
     }
 
     /// Takes up to `most` of the cells that it wants of each of `seats`, as far as they `can_be_had`. Says whether there were any.
@@ -210,11 +217,16 @@ impl Process {
         let follows = |roll: &Roll, seat: Seat| {
             if seat.index() < design.seats { self.follows(public, roll, seat) } else { (0, BASE) }
         };
+        let holds = holdings(&roll, frame, &self.bench(public, None));
         let acknowledged = |seat: Seat| {
-            let played = since(&roll, seat).is_some_and(|it| it <= frame);
             let most = if keeps("acks_without_limit") { design.reach } else { design.frames };
-            let (term, held) = follows(&roll, seat);
-            (played || !keeps("acks_of_any_stream")).then_some((term, held.min(frame + most)))
+            let (term, held) = match keeps("acks_of_any_stream") {
+                true => {
+                    (roll.term(seat).filter(|_| holds[seat] > 0)?, frame + i32::from(holds[seat]))
+                }
+                false => follows(&roll, seat),
+            };
+            Some((term, held.min(frame + most)))
         };
         let acknowledges = self.heir.is_past && !is_presence && design.releases_on_holders;
         Report {
@@ -293,16 +305,15 @@ impl Process {
             (PerSeat::from_fn(|_| words), roll.active() - decided.dropped());
         for (its, word) in self.agreeing(public).filter(counts) {
             let acknowledges = |seat| {
-                let is_same_spell =
-                    since(&roll, seat) <= Some(word) || !keeps("acks_of_any_stream");
+                let is_same_spell = roll.since(seat) <= Some(word) || !keeps("acks_of_any_stream");
                 its.acknowledged[seat].is_some_and(|it| it.1 >= frame) && is_same_spell
             };
             played.filter(acknowledges).iter().for_each(|seat| holders[seat].insert(its.by.0));
         }
         let stands = |seat| {
-            let fate = || self.bench(public, Some(self.id())).fate(&roll, seat);
+            let bench = self.bench(public, Some(self.id()));
             is_enough(holders[seat], usize::from(!keeps("one_holder_fewer")))
-                && (fate() == Fate::Counts { is_firm: true } || !keeps("nothing_need_be_firm"))
+                && (is_firm(&roll, seat, &bench) || !keeps("nothing_need_be_firm"))
         };
         played.iter().all(stands).then_some(Grounds::Holders)
     }

@@ -1,10 +1,9 @@
 //! What anyone can come to hold: the streams, the log and the reports. And the steps that add to them.
 
-use skidline_sync::wire::{Cell, Digest, FIRST_FRAME, Lineup, Term};
+use skidline_sync::wire::{Cell, Digest, FIRST_FRAME, Lineup, Strike, Term};
 use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
 use super::Design;
-use super::strike::Strike;
 use crate::check::stream::StreamId;
 
 /// Every process begins with the roll of this frame, as from a certified snapshot.
@@ -35,7 +34,7 @@ pub enum Step {
     Give(Seats, Group, i32),
     /// The first report to the second.
     Report(Group, Group),
-    /// The same by a presence, which has only a word.
+    /// The same by a presence that has only a word. One with holdings is a report to a new process, and this to any other.
     Presence(Group, Group),
     /// They get the reports that were sent up to so many eighths into the run.
     Replay(Group, usize),

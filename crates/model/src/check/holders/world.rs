@@ -2,15 +2,14 @@
 
 use fastrand::Rng;
 use itertools::Itertools;
-use skidline_sync::wire::{Cell, Decision, Digest, Lineup, Mark, Ruling, Terms};
+use skidline_sync::wire::{Cell, Decision, Digest, Lineup, MOST_HELD, Mark, Ruling, Strike, Terms};
 use skidline_sync::{Change, Frame, PerSeat, Seat, Seats, Why};
 
 use super::Design;
-use super::code::Roll;
-use super::fate::since;
+use super::code::{Halt, Progress, Roll, had};
 use super::process::{Grounds, Process, step};
 use super::signed::{BASE, Group, Log, Public, Step};
-use super::strike::{Halt, Strike, Voter};
+use super::strike::{Voter, is_kept};
 use crate::check::log::{admission, start};
 use crate::check::sample::{Run, chance, one, pick, some};
 use crate::check::stream::StreamId;
@@ -155,6 +154,8 @@ impl World {
             }
             Step::Strike(choice) => {
                 let open = self.open_strikes(false);
+                let revives = open.iter().any(|(it, _, voters)| self.revives(it, voters));
+                self.run.require(Claim::DropsStand, !revives);
                 if let Some((strike, active, voters)) =
                     open.get(choice % open.len().max(1)).cloned()
                 {
@@ -312,21 +313,21 @@ impl World {
         let before = process.after(public, frame - 1);
         for seat in roll.dropped() {
             let (bench, jurors) = (process.bench(public, None), before.jurors().without(seat));
-            let lacking = jurors.filter(|by| bench.had(&before, by, seat) == Some(false));
+            let lacking = jurors.filter(|by| had(&before, by, seat, &bench) == Some(false));
             run.require(
                 Claim::ADropTakesAQuorum,
                 lacking.len() >= before.quorum().min(jurors.len()),
             );
             run.note(
                 Sight::Outvoted,
-                jurors.iter().any(|by| bench.had(&before, by, seat) == Some(true)),
+                jurors.iter().any(|by| had(&before, by, seat, &bench) == Some(true)),
             );
         }
         run.note(Sight::Drop, !roll.dropped().is_empty());
         run.note(Sight::OnHolders, grounds == Grounds::Holders);
         run.note(
             Sight::Readmission,
-            roll.active().iter().any(|it| since(roll, it) == Some(frame + 1)),
+            roll.active().iter().any(|it| roll.since(it) == Some(frame + 1)),
         );
         let (digest, played, has_drop) = (roll.digest(), roll.played(), !roll.dropped().is_empty());
         self.settled.push(Settled { digest, played, has_drop, by, height: process.height });
@@ -349,11 +350,18 @@ impl World {
     /// The first settled frame that `strike` undoes.
     fn loss(&self, strike: &Strike) -> Option<Loss> {
         let is_undone = |&(frame, it): &(Frame, &Settled)| {
-            strike.keeps(frame) && it.has_drop
+            is_kept(strike, frame) && it.has_drop
                 || frame == strike.after + 1 && !(it.played & strike.out).is_empty()
         };
         let mut frames = (1..).map(|it| BASE + it).zip(&self.settled);
         frames.find(is_undone).map(|(_, it)| (it.by, it.height))
+    }
+
+    /// Whether `strike` keeps a frame that one of its `voters` has decided with a drop.
+    fn revives(&self, strike: &Strike, voters: &[StreamId]) -> bool {
+        let voters = self.processes.iter().filter(|it| voters.contains(&it.id()));
+        let mut rolls = voters.flat_map(Process::rolls);
+        rolls.any(|it| is_kept(strike, it.frame()) && !it.dropped().is_empty())
     }
 
     /// Whether the argument gives up a frame, if a strike leaves these seats `active`.
@@ -391,21 +399,18 @@ impl World {
         };
         let halted = self.processes.iter().filter_map(|it| Some((it, halt(it)?))).collect_vec();
         let honest = halted.iter().map(|(process, halt)| (process.seat, *halt));
-        let others = honest.chain(public.obliging.iter().map(|it| (it, Halt::LEAST))).collect_vec();
+        let others =
+            honest.chain(public.obliging.iter().map(|it| (it, Halt::bare(0, BASE)))).collect_vec();
         let (floor, end) =
             (public.log().floor(), if at_worst { self.settled_up_to() } else { Frame::NEVER });
-        let voters = halted.iter().filter(|it| self.is_voter(it.0)).map(|&(process, own)| Voter {
-            public,
-            process,
-            own,
-            others: &others,
-            sure: process.sure(public),
-        });
+        let named = if at_worst { seats } else { self.named };
+        let voters = halted.iter().filter(|it| self.is_voter(it.0));
+        let voters = voters.map(|&(it, own)| Voter::new((public, it), named, (own, &others)));
         let (voters, mut open) = (voters.collect_vec(), Vec::new());
         let frames = others.iter().map(|it| it.1.after.max(floor)).filter(|&it| it < end);
         for halted in frames.sorted().dedup() {
             let mut prospects = voters.iter().map(|it| it.prospects(halted)).collect_vec();
-            for after in (halted.0..=end.0).map(Frame) {
+            for (after, kept) in (halted.0..=end.0).map(Frame).zip(0..=MOST_HELD) {
                 let able = voters
                     .iter()
                     .zip(&mut prospects)
@@ -414,26 +419,27 @@ impl World {
                 if !self.carries(able.len()) {
                     break;
                 }
-                let active = able[0].1.roll.active();
+                let active = able[0].1.active();
                 for short in seats {
-                    let nobody = Strike { halted, after, short, out: Seats::NONE };
-                    let unbound =
-                        able.iter().map(|(it, next)| (it.process.seat, it.unbound(&nobody, next)));
+                    let nobody = Strike { kept, after, short, out: Seats::NONE };
+                    let unbound = able
+                        .iter()
+                        .map(|(it, next)| (it.process.seat, it.halts.unbound(&nobody, next)));
                     let willing =
                         unbound.filter(|it| !it.1.contains(it.0)).map(|it| it.1).collect_vec();
                     if !self.carries(willing.len()) {
                         continue;
                     }
                     let needed = willing.into_iter().fold(Seats::NONE, |all, it| all | it);
-                    let (named, most) = match at_worst {
-                        true if needed.is_empty() => (seats, active.iter().take(1).collect()),
-                        true => (seats, needed),
-                        false => (self.named, self.named & active),
+                    let most = match at_worst {
+                        true if needed.is_empty() => active.iter().take(1).collect(),
+                        true => needed,
+                        false => named & active,
                     };
                     for out in [most, needed & most] {
                         let strike = Strike { out, ..nobody };
                         let votes =
-                            able.iter().filter(|(it, next)| it.allows(&strike, next, named));
+                            able.iter().filter(|(it, next)| it.halts.is_fair(&strike, next));
                         let votes = votes.map(|it| it.0.process.id()).collect_vec();
                         open.extend(self.carries(votes.len()).then_some((strike, active, votes)));
                     }
@@ -450,10 +456,9 @@ impl World {
         }
         self.run.tell(|| format!("    {strike:?}"));
         self.run.note(Sight::Strike, true);
-        self.run.note(Sight::Kept, strike.after > strike.halted);
+        self.run.note(Sight::Kept, strike.kept > 0);
         (self.named, self.halts) = Default::default();
-        let log =
-            self.rule(&Ruling::Strike { after: strike.after, out: strike.out }, strike.halted);
+        let log = self.rule(&Ruling::Strike(strike), strike.halted());
         log.strikes.push(strike);
     }
 
@@ -533,6 +538,6 @@ impl World {
             _ => std::array::from_fn(|_| rng.u8(..4)),
         };
         let after = (near + rng.i32(-2..=2)).max(BASE);
-        chance(rng, 70).then_some(Halt { after, holds, ..Halt::LEAST })
+        chance(rng, 70).then_some(Halt { holds: PerSeat(holds), ..Halt::bare(0, after) })
     }
 }

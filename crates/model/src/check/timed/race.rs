@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use skidline_sync::wire::{Checkpoint, CheckpointVote, Deadlines, Digest, Lineup, Ruling};
+use skidline_sync::wire::{Checkpoint, CheckpointVote, Deadlines, Digest, Lineup, Ruling, Strike};
 use skidline_sync::wire::{FIRST_FRAME, Height, Mark, Round, Turn};
 use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
@@ -315,8 +315,8 @@ impl Race {
         }
         let tick = self.tick;
         self.run.tell(|| format!("{tick}: {ruling:?} is ruled"));
-        if let Ruling::Strike { after, out } = ruling {
-            self.run.require(Claim::RulingsStand, self.lineup.floor() <= Some(after));
+        if let Ruling::Strike(strike @ Strike { after, out, .. }) = ruling {
+            self.run.require(Claim::RulingsStand, self.lineup.floor() <= Some(strike.halted()));
             let complained = |seat| {
                 let mut all = self.complaints.iter().filter(|it| it.0.turn == self.lineup.turn());
                 all.any(|(it, &by)| {
@@ -327,7 +327,7 @@ impl Race {
             };
             let are_named = out.iter().all(complained);
             self.run.require(Claim::OnlyTheNamedAreStruck, are_named);
-            self.note_strike(height, after, out);
+            self.note_strike(height, strike);
         }
         self.run.note(Sight::Strike, ruling.undoes_after().is_some());
         self.run.note(Sight::Resumption, !ruling.ends_turn());
@@ -345,6 +345,8 @@ impl Race {
         self.run.note(Sight::Spared, undone.is_some_and(|frame| frame > kept));
         let undone = undone.filter(|&frame| frame <= kept);
         let races_on = undone.is_some_and(|frame| racer.peer.races_in(frame, &self.streams));
+        // A seat that is struck still races in the frames that are kept.
+        let races_on = races_on && !matches!(ruling, Ruling::Strike(it) if it.out.contains(me));
         self.run.note(Sight::Undone, undone.is_some());
         if self.cast.timely().contains(me) {
             self.run.require(Claim::OnlyTheStruckGoBack, !races_on);

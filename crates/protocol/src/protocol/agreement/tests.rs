@@ -206,6 +206,27 @@ fn a_peer_changes_its_mind_only_once_a_polka_for_its_last_prevote_would_have_com
 }
 
 #[test]
+fn it_changes_at_once_if_a_quorum_has_prevoted_otherwise() {
+    let says = |others| {
+        let mut agreement = eight();
+        agreement.hear("0", 0, Prevote('a'), 0).hear("123", 0, Prevote('b'), 0);
+        agreement.hear(others, 0, Prevote('c'), 0).hear("12345", 0, GiveUp, 100).says("b", 100)
+    };
+    assert_eq!(["4", "45"].map(says), [None, Some(Prevote('b'))]);
+}
+
+#[test]
+fn after_a_split_it_goes_with_the_most_if_it_can() {
+    let says = |(most, likes)| {
+        let mut agreement = eight();
+        agreement.hear(most, 0, Prevote('b'), 0).hear("56", 0, Prevote('a'), 0);
+        agreement.hear("12345", 0, GiveUp, 100).says(likes, 100)
+    };
+    let cases = [("1234", "ab"), ("1234", "a"), ("123", "ab")];
+    assert_eq!(cases.map(says), ['b', 'a', 'a'].map(|it| Some(Prevote(it))));
+}
+
+#[test]
 fn each_round_is_longer_than_the_last() {
     for (round, length) in [(0_u32, 320), (1, 1190), (2, 1310), (99, 3950)] {
         let mut agreement = eight();

@@ -1,9 +1,9 @@
 //! The parts that go in every beat, in bits and without what the receiver can work out.
 //!
-//! A packed part begins with a one, which no plain part does, and then with two bits that say its kind.
+//! A packed part begins with three bits that say its kind. A plain one begins with two zeros.
 
 use super::bits::{Bits, Coder};
-use super::{Held, Legacy, Need, Part, Redundancy, Relays, Report, SEAT_BITS};
+use super::{Held, Legacy, Need, Part, Pledge, Redundancy, Relays, Report, SEAT_BITS};
 use crate::base::seat::{USUAL_SEATS, WIRE_SEATS};
 use crate::protocol::chain::{CHAIN, ChainLink, walk_back};
 use crate::protocol::mark::{Deadlines, Mark, Stance, Terms};
@@ -11,36 +11,46 @@ use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Sequel, Span};
 use crate::protocol::signing::Signed;
 use crate::{Bytes, Frame, Seat, Seats};
 
-/// How much of `room` the part takes, if it can be packed there.
-pub fn write(part: &Part, room: &mut [u8]) -> Option<usize> {
+/// How much of `room` the part takes, if it can be packed there. `held` is of a report before it in its datagram.
+pub fn write(part: &Part, held: Option<&Held>, room: &mut [u8]) -> Option<usize> {
     let mut bits = Bits::from(room);
     let to = &mut bits;
+    let implied = |seat, last| held.filter(|it| it.of(seat) == last);
     match part {
         Part::Report(it) => _ = (to.raw(3, 4)?, report(to, *it)?),
-        Part::Same(of, at, link) => _ = (to.raw(3, 5)?, same(to, (*of, *at, *link))?),
-        Part::Inputs(it) => _ = (to.raw(3, 6)?, claim(to, it, 0)?),
-        Part::Sequel(it) => _ = (to.raw(3, 7)?, sequel(to, it)?),
+        &Part::Same(of, at, link) => {
+            let held = implied(of, at);
+            _ = (to.raw(3, held.map_or(5, |_| 2))?, same(to, (of, at, link), held)?)
+        }
+        Part::Inputs(it) => _ = (to.raw(3, 6)?, claim(to, it, 0, None)?),
+        Part::Sequel(it) => {
+            let held = implied(it.rest.seat(), it.rest.run.body.last);
+            _ = (to.raw(3, held.map_or(7, |_| 3))?, sequel(to, it, held)?)
+        }
         _ => return None,
     }
     bits.finish()
 }
 
 /// The packed part that `bytes` begin with, and its length.
-pub fn read(bytes: &[u8]) -> Option<(Part, usize)> {
+pub fn read(bytes: &[u8], held: Option<&Held>) -> Option<(Part, usize)> {
     let mut bits = Bits::from(bytes);
     let (from, seat) = (&mut bits, Seat::new(0)?);
-    let run = Signed { seat, body: Run::default(), signature: Bytes::default() };
-    let blank = Sequel { rest: Claim { run, same: None }, frames: 0, unknown: 0 };
-    let part =
-        match from.raw(3, 0)? {
-            4 => Part::Report(report(from, Report::default())?),
-            5 => same(from, (seat, Frame(0), Bytes::default()))
-                .map(|it| Part::Same(it.0, it.1, it.2))?,
-            6 => Part::Inputs(anchored(claim(from, &blank.rest, 0)?)),
-            7 => sequel(from, &blank)
-                .map(|it| Part::Sequel(Sequel { rest: anchored(it.rest), ..it }))?,
-            _ => return None,
-        };
+    let blank = || {
+        let run = Signed { seat, body: Run::default(), signature: Bytes::default() };
+        Sequel { rest: Claim { run, same: None }, frames: 0, unknown: 0 }
+    };
+    let kind = from.raw(3, 0)?;
+    let held = if kind < 4 { Some(held?) } else { None };
+    let part = match kind {
+        4 => Part::Report(report(from, Report::default())?),
+        2 | 5 => same(from, (seat, Frame(0), Bytes::default()), held)
+            .map(|it| Part::Same(it.0, it.1, it.2))?,
+        6 => Part::Inputs(anchored(claim(from, &blank().rest, 0, None)?)),
+        3 | 7 => sequel(from, &blank(), held)
+            .map(|it| Part::Sequel(Sequel { rest: anchored(it.rest), ..it }))?,
+        _ => return None,
+    };
     Some((part, bits.used()))
 }
 
@@ -61,6 +71,11 @@ fn frame(coder: &mut impl Coder, frame: Frame) -> Option<Frame> {
     Some(Frame((coder.number(12, frame.0.wrapping_add(128) as u32)? as i32).wrapping_sub(128)))
 }
 
+/// A frame of `seat`'s, which takes no room if it is the last that is `held`.
+fn frame_of(coder: &mut impl Coder, seat: Seat, at: Frame, held: Option<&Held>) -> Option<Frame> {
+    held.map(|it| it.of(seat)).or_else(|| frame(coder, at))
+}
+
 fn terms(coder: &mut impl Coder, terms: Terms) -> Option<Terms> {
     let mut coded = Terms::default();
     for seat in seats(coder, terms.seats())? {
@@ -72,8 +87,10 @@ fn terms(coder: &mut impl Coder, terms: Terms) -> Option<Terms> {
 fn same(
     coder: &mut impl Coder,
     (of, at, link): (Seat, Frame, ChainLink),
+    held: Option<&Held>,
 ) -> Option<(Seat, Frame, ChainLink)> {
-    Some((seat(coder, of)?, frame(coder, at)?, Bytes(coder.bytes(link.0)?)))
+    let of = seat(coder, of)?;
+    Some((of, frame_of(coder, of, at, held)?, Bytes(coder.bytes(link.0)?)))
 }
 
 fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
@@ -84,18 +101,24 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
     let count = (u16::BITS - named.0.leading_zeros()).max(1);
     let count =
         coder.unless(USUAL_SEATS as u32, count, |to, it| Some(to.bits(SEAT_BITS, it - 1)? + 1))?;
+    let width = u32::BITS - it.held.1.0.into_iter().max()?.leading_zeros();
+    let width = coder.number(2, width.max(1) - 1).filter(|&it| it < u32::BITS)? + 1;
     for behind in held.1.0.get_mut(..count as usize)? {
-        *behind = coder.number(2, *behind)?;
+        *behind = coder.bits(width, *behind)?;
     }
     let usual = Report {
         held,
         transit: coder.bits(16, u16::from_le_bytes(it.transit))?.to_le_bytes(),
-        rise: coder.number(1, it.rise)?,
-        spread: coder.unless(0, it.spread, |coder, spread| coder.bits(8, spread))?,
+        rise: coder.number(0, it.rise)?,
+        spread: coder.number(0, it.spread)?,
         height: coder.number(1, it.height)?,
-        redundancy: coder.one_of(&[Sparse, Light, Plain, Sometimes, Double], it.redundancy)?,
-        decided: coder.number(2, it.decided)?,
-        digest: Bytes(coder.bytes(it.digest.0)?),
+        redundancy: coder.one_of(&[Sparse, Light, Plain, Sometimes], it.redundancy)?,
+        decided: coder.number(3, it.decided)?,
+        pledge: Pledge {
+            digest: Bytes(coder.bytes(it.pledge.digest.0)?),
+            print: Bytes(coder.bits(16, u16::from_be_bytes(it.pledge.print.0))?.to_be_bytes()),
+            ..Pledge::default()
+        },
         heard: Seats::first(count as usize),
         ..Report::default()
     };
@@ -103,7 +126,30 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
     coder.unless(usual, it, |coder, it| {
         Some(Report {
             need: coder.one_of(&needs, it.need)?,
+<<<<<<< HEAD
             legacy: legacy(coder, it.legacy)?,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            legacy: Legacy {
+                waited: coder.unless(0, it.legacy.waited, |coder, waited| coder.bits(8, waited))?,
+                is_partial: coder.bits(1, u8::from(it.legacy.is_partial))? == 1,
+            },
+=======
+            pledge: Pledge {
+                acknowledged: coder.unless(None, it.pledge.acknowledged, |coder, held| {
+                    let mut held = held.unwrap_or_default();
+                    for seat in seats(coder, Seats::ALL.filter(|seat| held[seat] > 0))? {
+                        held[seat] = coder.number(2, held[seat])?;
+                    }
+                    Some(Some(held))
+                })?,
+                is_stopped: coder.bits(1, u8::from(it.pledge.is_stopped))? == 1,
+                ..usual.pledge
+            },
+            legacy: Legacy {
+                waited: coder.unless(0, it.legacy.waited, |coder, waited| coder.bits(8, waited))?,
+                is_partial: coder.bits(1, u8::from(it.legacy.is_partial))? == 1,
+            },
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             relays: Relays {
                 needed: coder.unless(Seats::NONE, it.relays.needed, seats)?,
                 standby: coder.unless(Seats::NONE, it.relays.standby, seats)?,
@@ -116,6 +162,7 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
     })
 }
 
+<<<<<<< HEAD
 fn legacy(coder: &mut impl Coder, it: Legacy) -> Option<Legacy> {
     let [waited, spent] =
         coder.unless([0; 2], [it.waited, it.spent], |coder, [waited, spent]| {
@@ -125,15 +172,26 @@ fn legacy(coder: &mut impl Coder, it: Legacy) -> Option<Legacy> {
 }
 
 fn sequel(coder: &mut impl Coder, it: &Sequel) -> Option<Sequel> {
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+fn sequel(coder: &mut impl Coder, it: &Sequel) -> Option<Sequel> {
+=======
+fn sequel(coder: &mut impl Coder, it: &Sequel, held: Option<&Held>) -> Option<Sequel> {
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let frames = coder.unless(MIN_RUN as u8, it.frames, |coder, it| coder.number(5, it))?;
     let unknown = coder.number(3, it.unknown)?;
-    Some(Sequel { rest: claim(coder, &it.rest, unknown.min(frames))?, frames, unknown })
+    Some(Sequel { rest: claim(coder, &it.rest, unknown.min(frames), held)?, frames, unknown })
 }
 
 /// A link stands in for the anchor that it leads to, until the claim is [`anchored`].
-fn claim<C: Coder>(coder: &mut C, it: &Claim, usual_spans: u8) -> Option<Claim> {
+fn claim<C: Coder>(
+    coder: &mut C,
+    it: &Claim,
+    usual_spans: u8,
+    held: Option<&Held>,
+) -> Option<Claim> {
     let (Signed { seat: by, body: run, signature }, (steps, link)) = (&it.run, it.newest_link());
-    let (by, term, last) = (seat(coder, *by)?, coder.number(0, run.term)?, frame(coder, run.last)?);
+    let (by, term) = (seat(coder, *by)?, coder.number(0, run.term)?);
+    let last = frame_of(coder, by, run.last, held)?;
     let (steps, link) =
         coder.unless(Default::default(), (steps, link), |coder, (steps, link)| {
             Some((coder.number(1, steps).filter(|&it| it <= CHAIN)?, Bytes(coder.bytes(link.0)?)))

@@ -98,9 +98,9 @@ fn a_claim_travels_with_only_the_changes_of_its_marks_and_no_anchor_beside_a_lin
     claim.run.body.marks.remove(1);
     assert!(linked <= bare + 1 && (2..=3).contains(&(linked - length(&claim).unwrap())));
 
-    // What can't be packed goes plain.
+    // What can't be packed can't be sent.
     claim.same = Some((CHAIN + 1, Bytes::default()));
-    assert_eq!(Part::Inputs(claim.clone()).packed(), encode(&Part::Inputs(claim)));
+    assert!(!Packet::default().push(&Part::Inputs(claim)));
 }
 
 #[test]
@@ -122,27 +122,46 @@ fn a_short_header_opens_only_near_the_last_stamp_of_its_own_life() {
 }
 
 #[test]
-fn a_report_is_thirteen_bytes_in_a_calm_race_and_loses_nothing_in_any() {
+fn a_report_is_fourteen_bytes_in_a_calm_race_and_loses_nothing_in_any() {
     let held = Held::new(&held_but(3000, "13", 2997)).among(Seats::USUAL);
-    let calm =
-        Report { transit: [1, 2], height: 1, heard: Seats::USUAL, held, ..Report::default() };
+    let calm = Report {
+        decided: 6,
+        height: 1,
+        redundancy: Redundancy::Light,
+        heard: Seats::USUAL,
+        held,
+        ..Report::default()
+    };
     let troubled = Report {
+        transit: [1, 2],
         decided: 70_000,
-        digest: Bytes([7; _]),
+        pledge: Pledge {
+            digest: Bytes([7; _]),
+            print: Bytes([7, 8]),
+            acknowledged: Some(PerSeat::from_fn(u8::from)),
+            is_stopped: true,
+        },
         rise: 255,
         spread: 9,
         height: u32::MAX,
         need: Need::Leave,
+<<<<<<< HEAD
         redundancy: Redundancy::Double,
         legacy: Legacy { waited: 2, is_partial: true, spent: 3 },
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        redundancy: Redundancy::Double,
+        legacy: Legacy { waited: 2, is_partial: true },
+=======
+        redundancy: Redundancy::Sometimes,
+        legacy: Legacy { waited: 2, is_partial: true },
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         relays: Relays { needed: seats("2"), standby: seats("3") },
         unanchored: seats("4"),
         heard: seats("5"),
         held: Held::new(&held_but(i32::MAX, "6", -99)),
         terms: vec![(seat(0), 255), (seat(7), 1)].into(),
-        ..calm
     };
-    assert_eq!(Part::Report(calm).packed().len(), 13);
+    assert_eq!(Part::Report(calm).packed().len(), 14);
     for part in [calm, troubled].map(Part::Report) {
         assert!(part.packed()[0] >= 0x80);
         assert_eq!(Part::unpack(&part.packed()), Some((part, &[][..])));
@@ -262,9 +281,33 @@ fn every_seat_can_send_and_be_named() {
             Part::Report(Report { held, heard: Seats::first(from.index()), ..Report::default() });
         for part in [Part::Inputs(claim), Part::Same(from, Frame(1), Bytes::default()), report] {
             assert!(part.packed()[0] >= 0x80);
-            for bytes in [part.packed(), encode(&part)] {
-                assert_eq!(Part::unpack(&bytes), Some((part.clone(), &[][..])));
-            }
+            assert_eq!(Part::unpack(&part.packed()), Some((part.clone(), &[][..])));
+            assert_eq!(Part::unpack(&encode(&part)), None);
         }
+    }
+}
+
+#[test]
+fn an_input_at_the_frame_that_its_datagrams_report_holds_is_shorter_and_reads_the_same() {
+    let claim = Field::after(&[]).claim(1, 20, &[(5, 9)]);
+    let sequel = Sequel::new(claim.clone(), 1, &claim.cell(Frame(19)).unwrap());
+    let report = |frame| {
+        let held = Held::new(&held_but(22, "1", frame)).among(Seats::USUAL);
+        Part::Report(Report { held, ..Report::default() })
+    };
+    let [key, _] =
+        LinkKey::pair(&Field::after(&[]).context, &key(seat(0)), seat(0), seat(1)).unwrap();
+    let mut packet = Packet::default();
+    let mut length = |parts: &[Part]| {
+        assert!(parts.iter().all(|part| packet.push(part)));
+        let datagram = packet.authenticate(&header(), &key);
+        assert_eq!(Vec::from_iter(key.open(datagram, None).unwrap().1), parts);
+        datagram.len()
+    };
+    for input in [Part::Same(seat(1), Frame(20), Bytes([7; _])), Part::Sequel(sequel)] {
+        let [apart, alike] = [19, 20].map(|held| length(&[report(held), input.clone()]));
+        assert!(alike < apart);
+        // The report of the datagram before is forgotten.
+        length(&[input]);
     }
 }

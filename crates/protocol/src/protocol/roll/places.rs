@@ -32,6 +32,7 @@ impl Default for Place {
 
 impl Index<Seat> for Places {
     type Output = Place;
+    #[inline]
     fn index(&self, seat: Seat) -> &Place {
         self.0.get(seat.index()).unwrap_or(&VACANT)
     }

@@ -195,6 +195,16 @@ fn a_suspended_seat_is_removed_once_a_quorum_has_not_heard_it_for_the_window() {
 }
 
 #[test]
+fn fewer_than_a_quorum_time_a_seat_out_only_if_they_are_over_a_minority_and_the_rest_under_one() {
+    let is_removed = |racing, missing| {
+        let mut race = Race::of(racing);
+        !race.say(missing, unheard("7")).run(RULES.window + TRANSIT + 1).decided().is_empty()
+    };
+    assert!(is_removed("01234", "0123") && is_removed("012345", "0123"));
+    assert!(!is_removed("0123456", "0123") && !is_removed("01234", "012"));
+}
+
+#[test]
 fn a_suspended_seat_is_removed_at_once_when_a_quorum_says_that_its_window_has_passed() {
     let expired = |mark: &mut Mark| (mark.expired, mark.unheard) = (seats("67"), seats("67"));
     let mut race = Race::of("0123456");
@@ -422,6 +432,7 @@ fn marks_that_vouched_for_a_seat_before_its_strike_do_not_bring_it_back() {
 
 #[test]
 fn liars_who_leave_remove_nobody_with_their_last_marks() {
+<<<<<<< HEAD
     let mut race = Race { roll: Roll::new(seats("0123456"), seats("012345")), ..Race::full() };
     let accuse = |mark: &mut Mark| (mark.expired, mark.unheard) = (seats("6"), seats("6"));
     race.run_to(0).say("012", accuse).leave("012");
@@ -444,4 +455,23 @@ fn a_replay_of_version_5_times_windows_as_that_did() {
     };
     assert_eq!([5, 6].map(|it| is_kept(it, "01234", "123", "")), [true, false]);
     assert_eq!([5, 6].map(|it| is_kept(it, "0123456", "123", "123")), [false, true]);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+    let mut removed = Vec::new();
+    for (n, is_missed) in (4..=12).flat_map(|n| [(n, false), (n, true)]) {
+        let (all, liars) = (Seats::first(n), Seats::first(minority(n)));
+        let victim = all - Seats::first(n - 1);
+        let mut race = Race { roll: Roll::new(all, all - victim), ..Race::full() };
+        race.run_to(0);
+        for liar in liars {
+            let mark = &mut race.cells[liar].mark;
+            (mark.stance, mark.expired) = (Stance::Leaving, victim);
+            mark.unheard = victim.filter(|_| is_missed);
+        }
+        if race.run(MOST_DROPS + 1).roll.members() != all - liars {
+            removed.push((n, race.decided().pop()));
+        }
+    }
+    assert_eq!(removed, []);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

@@ -118,7 +118,7 @@ fn a_run_of_one_start_is_no_run_of_another() {
 fn a_presence_does_not_pass_for_a_complaint_that_begins_with_the_same_bytes() {
     let (field, presence) = (
         Field::after(&[]),
-        Presence { term: 0, count: 2, due: Frame(1), decided: None, height: 0 },
+        Presence { term: 0, count: 2, due: Frame(1), decided: None, holds: None, height: 0 },
     );
     let body = Complaint { turn: 0, checkpoint: Frame(1), seat: seat(2) };
     let Signed { seat, signature, .. } = field.sign(1, presence);

@@ -14,7 +14,7 @@ fn sent_at(topic: Topic, own: bool, times: &[u64]) -> Vec<u64> {
 fn replaced_and_sent_at(topic: Topic, own: bool, posts: &[u64], times: &[u64]) -> Vec<u64> {
     let (field, mut gossip) = (Field::lobby(), Gossip::default());
     let keys = LinkKey::pair(&field.context, &key(seat(0)), seat(0), seat(1)).unwrap();
-    let link = Link::new(seat(0), life(seat(0)), seat(1), keys);
+    let link = Link::new(seat(0), life(seat(0)), (seat(1), life(seat(1))), keys);
     let message = Message::Vote(field.sign(2, field.vote(Ballot::GiveUp)));
     for &time in posts {
         gossip.post((topic, seat(2)), message.clone(), own, [&link].into_iter(), at(time));

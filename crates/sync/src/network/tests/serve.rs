@@ -181,7 +181,7 @@ fn a_snapshot_is_served_a_window_at_a_time_even_after_it_has_been_replaced() {
     };
     assert_eq!([owed(&mut rig, 120, 0..2), owed(&mut rig, 120, 1..3)], [(120, 2), (120, 3)]);
     assert_eq!([owed(&mut rig, 240, 0..1), owed(&mut rig, 125, 1..9)], [(240, 1); 2]);
-    assert_eq!(owed(rig.race_to(600), 240, 0..99), (240, 40));
+    assert_eq!(owed(rig.race_to(600), 240, 0..150), (240, 120));
 }
 
 #[test]

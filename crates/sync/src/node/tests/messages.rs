@@ -12,7 +12,7 @@ fn each_kind(rig: &Rig, by: usize, forge: bool) -> [Message; 5] {
         Message::JoinRequest(sign(rig, by, forge, rig.join_request_of(by))),
         Message::Vote(sign(rig, by, forge, rig.field.vote(Ballot::GiveUp))),
         Message::Complaint(sign(rig, by, forge, complaint(6, 0))),
-        Message::Halt(sign(rig, by, forge, Halt { turn: 0, after: Frame(9) })),
+        Message::Halt(sign(rig, by, forge, Halt::bare(0, Frame(9)))),
         Message::Checkpoint(sign(
             rig,
             by,
@@ -75,7 +75,7 @@ fn a_complaint_is_of_this_turn_and_a_checkpoint_near_the_present() {
 #[test]
 fn a_naming_takes_a_quorums_signatures_and_comes_before_any_halt() {
     let mut rig = Rig::racing(10);
-    let halt = Message::Halt(rig.field.sign(2, Halt { turn: 0, after: Frame(9) }));
+    let halt = Message::Halt(rig.field.sign(2, Halt::bare(0, Frame(9))));
     let [few, enough] = ["1234", "12345"].map(|by| rig.field.certify(seats(by), complaint(7, 0)));
     let mut forged = enough.clone();
     forged.signatures[4].1 = forged.signatures[3].1;
@@ -87,7 +87,7 @@ fn a_naming_takes_a_quorums_signatures_and_comes_before_any_halt() {
 #[test]
 fn an_earlier_lifes_halt_or_join_request_does_not_pass_for_this_ones() {
     let mut rig = Rig::racing(10);
-    let halt = Halt { turn: 0, after: Frame(5) };
+    let halt = Halt::bare(0, Frame(5));
     let own = [
         Message::Halt(rig.field.sign(0, halt)),
         Message::JoinRequest(rig.field.sign(0, rig.join_request_of(0))),

@@ -1,7 +1,9 @@
 //! Just when a peer that has been away may sign, vote, halt and give its word again.
 
 use super::*;
-use crate::policy::permits::{has_caught_up, signing_term, standing};
+use crate::policy::permits::{has_caught_up, signing_term};
+use crate::policy::standing;
+use crate::protocol::holdings::sum;
 
 #[test]
 fn a_suspended_peer_signs_only_if_it_is_no_further_behind_than_a_racing_one_can_be() {
@@ -55,12 +57,27 @@ fn a_peer_that_has_ended_says_so_and_signs_no_more() {
 impl Rig {
     /// These seats report that they have decided `frame` as this peer has, and hold no more.
     pub fn word(&mut self, by: &str, frame: i32) -> &mut Rig {
-        let digest = self.node.attendance.history().at(Frame(frame)).unwrap().digest();
+        self.acknowledge(by, (frame, ""), |_| {})
+    }
+
+    /// The same, but they also hold the next cell of these seats.
+    pub fn acknowledge(
+        &mut self,
+        by: &str,
+        (frame, of): (i32, &str),
+        change: impl Fn(&mut Report),
+    ) -> &mut Rig {
+        let roll = self.node.attendance.history().at(Frame(frame)).unwrap();
+        let more = PerSeat::from_fn(|it| u8::from(seats(of).contains(it)));
+        let hashes = [roll.digest(), sum(roll, &more, &self.node.facts().evidence()).unwrap()];
         for by in seats(by) {
-            let receipt = self.network().links().get(by).unwrap().receipt(&digest);
+            let [digest, print] =
+                hashes.map(|it| self.network().links().get(by).unwrap().receipt(&it));
             self.report(&by.to_string(), |its| {
-                holding(frame)(its);
-                its.digest = receipt;
+                its.held = Held::new(&PerSeat(more.0.map(|it| Frame(frame + i32::from(it)))));
+                (its.decided, its.pledge.digest, its.pledge.print) =
+                    (its.held.decided(Some(Frame(frame))), digest, print.prefix());
+                change(its);
             });
         }
         self.take_stock()
@@ -74,7 +91,7 @@ impl Rig {
     }
 
     fn stands(&self) -> i32 {
-        standing(&self.node.facts()).0
+        standing::on_words(&self.node.facts()).0
     }
 
     fn own_word(&self) -> Option<i32> {
@@ -143,9 +160,11 @@ fn a_peer_that_has_halted_goes_on_giving_its_word_up_to_its_halt() {
 }
 
 #[test]
-fn a_word_from_before_its_snapshot_is_passed_by_that() {
+fn a_word_from_thirty_frames_before_its_snapshot_is_passed_by_that() {
     let mut rig = heir(132);
-    rig.word("1234", 130).report("5", holding(110));
+    rig.word("1234", 130).report("5", holding(91));
+    assert_eq!(rig.take_stock().own_word(), None);
+    rig.word("1234", 130).report("5", holding(90));
     assert_eq!(rig.take_stock().own_word(), Some(130));
 }
 
@@ -168,12 +187,15 @@ fn words_from_before_its_admission_do_not_free_a_new_process() {
 #[test]
 fn a_new_process_with_few_links_passes_its_last_word_by_signed_presences() {
     let mut rig = heir(132);
-    let digest = rig.node.attendance.history().roll().digest();
-    let (decided, height) = (Some((Frame(130), digest)), rig.field.log.height());
-    let presence = Presence { term: 0, count: 1, due: Frame(136), decided, height };
-    rig.word("12", 130).hear("567", Message::Presence, presence);
-    assert_eq!(rig.take_stock().own_word(), Some(130));
-    assert_eq!(rig.name(7).due_halt(), Some(130));
+    rig.hold("01234567", 162).word("12", 160);
+    let own_words = [(1, 130), (2, 159), (3, 160)].map(|(count, frame)| {
+        let digest = rig.node.attendance.history().at(Frame(frame)).unwrap().digest();
+        let (decided, height) = (Some((Frame(frame), digest)), rig.field.log.height());
+        let presence = Presence { term: 0, count, due: Frame(166), decided, holds: None, height };
+        rig.hear("567", Message::Presence, presence).take_stock().own_word()
+    });
+    assert_eq!(own_words, [None, None, Some(160)], "these don't say what they hold");
+    assert_eq!(rig.name(7).due_halt(), Some(160));
 }
 
 /// Its last life runs on elsewhere. With a liar, and three who have not heard of the admission, it settles frames
@@ -232,7 +254,7 @@ fn a_new_process_whose_game_lags_still_halts() {
 #[test]
 fn a_word_beyond_those_of_a_quorum_does_not_raise_that_of_a_new_process() {
     let mut rig = heir(330);
-    rig.word("7", 325).word("123", 310).report("45", holding(110));
+    rig.word("7", 325).word("123", 310).report("45", holding(90));
     assert_eq!(rig.take_stock().own_word(), Some(310));
 }
 
@@ -241,11 +263,13 @@ fn a_word_beyond_those_of_a_quorum_does_not_raise_that_of_a_new_process() {
 fn a_new_process_does_not_vote_to_strike_by_the_halt_of_its_last_life() {
     let mut rig = heir(132);
     assert_eq!(rig.word("12345", 130).own_word(), Some(130));
-    let old = Message::Halt(rig.field.sign(0, Halt { turn: 0, after: Frame(125) }));
+    let old = Message::Halt(rig.field.sign(0, Halt::bare(0, Frame(125))));
     rig.name(7).halt("123456", 125).send(1, Part::Gossip(Box::new(old)));
     assert!(!rig.accepts(strike("7", 125)));
     assert_eq!(rig.own_halt(), Some(130));
-    assert_eq!([125, 130].map(|after| rig.accepts(strike("7", after))), [false, true]);
+    let keeping = |kept| Ruling::Strike(Strike { kept, ..Strike::bare(Frame(132), seats("7")) });
+    assert_eq!([7, 2].map(|kept| rig.accepts(keeping(kept))), [false, true]);
+    assert!(!rig.accepts(strike("7", 125)));
 }
 
 /// The log may have recorded two of the three removals. Then seats 3, 4, 5 and a liar are a quorum.
@@ -258,4 +282,71 @@ fn words_must_be_enough_after_each_removal_that_the_log_has_yet_to_record() {
     }
     assert_eq!(rig.node.attendance.history().roll().members(), seats("01234"));
     assert_eq!(["1267", "3"].map(|by| rig.word(by, 112).stands()), [100, 112]);
+}
+
+/// Each of seats 1 to 6 lacks another's cell of frame 101, so none has decided it.
+fn held_by_turns(change: impl Fn(&mut Report)) -> i32 {
+    let mut rig = Rig::racing(100);
+    rig.hold("01234567", 110).word("1234567", 100);
+    for (by, of) in [("12", "012567"), ("34", "0123457"), ("5", "03456")] {
+        rig.acknowledge(by, (100, of), |_| {});
+    }
+    assert_eq!(
+        standing::last(&rig.node.facts()),
+        Frame(100),
+        "seats 3, 4 and 6 have too few holders"
+    );
+    standing::last(&rig.acknowledge("6", (100, "346"), change).node.facts()).0
+}
+
+#[test]
+fn a_frame_stands_once_each_of_its_cells_has_five_holders() {
+    assert_eq!(held_by_turns(|_| {}), 101);
+}
+
+#[test]
+fn nobody_is_a_holder_with_other_cells_or_another_history_or_once_it_may_have_halted() {
+    assert_eq!(held_by_turns(|its| its.pledge.print.0[0] ^= 1), 100);
+    assert_eq!(held_by_turns(|its| its.pledge.digest.0[0] ^= 1), 100);
+    assert_eq!(held_by_turns(|its| its.pledge.is_stopped = true), 100);
+    assert_eq!(held_by_turns(|its| its.height += 1), 100);
+}
+
+#[test]
+fn a_halt_holds_what_its_signer_has_acknowledged() {
+    let mut rig = Rig::racing(100);
+    rig.hold("012345", 103).hold("1", 150).name(7).take_stock();
+    let halt = policy::halting::halt(&rig.node.facts()).unwrap();
+    let last = [1, 2].map(|it| halt.after + i32::from(halt.holds[seat(it)]));
+    assert_eq!(last, [halt.after + 30, Frame(103)]);
+}
+
+/// Someone may have released frame 133 on the acknowledgements of these and of its last life.
+#[test]
+fn a_new_process_does_not_halt_until_it_holds_what_a_quorum_has_acknowledged() {
+    let (mut ahead, mut rig) = (heir(132), heir(132));
+    let word = rig.node.attendance.history().frame();
+    let more = PerSeat::from_fn(|it| if it == seat(7) { 3 } else { 0 });
+    let facts = ahead.hold("7", 133).node.facts();
+    let cells = sum(facts.history().at(word).unwrap(), &more, &facts.evidence()).unwrap();
+    for by in 1..6 {
+        let print = rig.network().links().get(seat(by)).unwrap().receipt(&cells).prefix();
+        rig.acknowledge(&by.to_string(), (word.0, ""), |its| {
+            (its.pledge.acknowledged, its.pledge.print) = (Some(more), print)
+        });
+    }
+    assert_eq!(rig.name(7).due_halt(), None);
+    assert!(rig.hold("7", 133).due_halt().is_some());
+}
+
+#[test]
+fn presences_that_say_what_they_hold_free_a_new_process_at_once() {
+    let mut rig = heir(132);
+    let (roll, held) = (rig.node.attendance.history().roll(), PerSeat::usual(|_| 2));
+    let holds = sum(roll, &held, &rig.node.facts().evidence()).map(|it| (held, it));
+    let (decided, height) = (Some((Frame(130), roll.digest())), rig.field.log.height());
+    let presence = Presence { term: 0, count: 1, due: Frame(136), decided, holds, height };
+    rig.word("12", 130).hear("567", Message::Presence, presence);
+    assert_eq!(rig.take_stock().own_word(), Some(130));
+    assert_eq!(rig.name(7).due_halt(), Some(130));
 }

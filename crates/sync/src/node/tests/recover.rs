@@ -215,6 +215,24 @@ fn a_suspended_peer_that_is_left_far_behind_fetches_a_snapshot() {
 }
 
 #[test]
+fn a_new_certificate_spares_a_restarted_peer_a_long_backlog() {
+    let rejoins = |bytes, held| {
+        let mut setup = Setup::new(roster("field"), key(seat(0)), REBORN);
+        setup.config.checkpoint_interval = 600;
+        let mut rig = Rig::set_up(setup);
+        rig.rule(start("1234567", rig.node.identity.setup()));
+        assert_eq!(rig.offer("1234", None).loads(), [(-1, Rejoin)]);
+        rig.clock_at(600).hold("1234567", held).vouch("1234567", snapshot(600, bytes).checkpoint);
+        rig.node.believe_certificates();
+        assert!(rig.node.checkpoints.newest().is_some());
+        rig.node.recover();
+        rig.node.recovery.has_lost_state()
+    };
+    assert_eq!([350, 370].map(|held| rejoins(QUICK, held)), [true, false]);
+    assert!(!rejoins(QUICK + 1, 350));
+}
+
+#[test]
 fn a_state_that_differs_from_a_certified_one_is_repaired_once() {
     let mut rig = Rig::racing(119);
     let right = snapshot_of(120, vec![2; 121]);

@@ -54,7 +54,7 @@ impl Pair {
             match self.hostile.poll_output().unwrap() {
                 Output::Timeout(_) => return,
                 Output::Transmit(it) => {
-                    self.honest.handle_datagram(it.source, it.destination, &it.contents);
+                    self.honest.handle_datagram(now(), (it.destination, it.source), &it.contents);
                 }
                 Output::Event(_) => {}
             }
@@ -92,7 +92,7 @@ fn run(ends: &mut [Str0m; 2], span: Duration, is_cut: bool) -> bool {
             ends[from].send(Some(b"hi"));
             ends[from].pass_time();
             for it in ends[from].poll_transmits().into_iter().filter(|_| !is_cut) {
-                ends[1 - from].handle_datagram(it.source, it.destination, &it.contents);
+                ends[1 - from].handle_datagram(now(), (it.destination, it.source), &it.contents);
             }
         }
         has_come |= !std::mem::take(&mut ends[1].messages).is_empty();
@@ -117,6 +117,7 @@ fn a_link_that_was_cut_carries_again_before_its_race_is_given_up() {
     }
 }
 
+<<<<<<< HEAD
 /// And their addresses.
 fn two_ends() -> ([Str0m; 2], [SocketAddr; 2]) {
     feigned::pass(Duration::ZERO);
@@ -178,4 +179,84 @@ fn a_link_follows_an_end_that_moves_again_before_it_is_found() {
             assert!(talk(&mut ends, addresses, 600, &[7; 100]), "end {mover}, after {steps} steps");
         }
     }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+/// Two that have been linked for a while, on the feigned clock. `edit` changes both descriptions.
+fn linked(edit: fn(&str) -> String) -> [Str0m; 2] {
+    feigned::pass(Duration::ZERO);
+    let sockets = [(); 2].map(|()| Sockets::bind(Some([127, 0, 0, 1].into())).unwrap());
+    let mut caller = Str0m::new(&sockets[0], &[], None).unwrap();
+    let called = Str0m::new(&sockets[1], &[], Some(&edit(&caller.sdp))).unwrap();
+    caller.handle_answer(&edit(&called.sdp));
+    let mut ends = [caller, called];
+    assert!(run(&mut ends, Duration::from_secs(10), false));
+    ends
+}
+
+/// Lets each end `act` in each of so many beats, and gives all that they sent.
+fn overhear(ends: &mut [Str0m; 2], beats: usize, act: impl Fn(usize, &mut Str0m)) -> Vec<Transmit> {
+    let mut sent = Vec::new();
+    for from in [0, 1].repeat(beats) {
+        feigned::pass(Duration::from_millis(8));
+        act(from, &mut ends[from]);
+        ends[from].tick(&[]);
+        for it in ends[from].poll_transmits() {
+            ends[1 - from].handle_datagram(now(), (it.destination, it.source), &it.contents);
+            sent.push(it);
+        }
+    }
+    sent
+}
+
+#[test]
+fn only_a_races_datagram_goes_bare_and_only_to_an_end_that_has_said_it_takes_those() {
+    let shown = |ends: &mut _, act: fn(usize, &mut Str0m)| {
+        let sent = overhear(ends, 1, act);
+        sent.iter().filter(|it| it.contents.windows(6).any(|it| it == b"secret")).count()
+    };
+    let (mut natives, mut tabs) = (linked(|it| it.into()), linked(|it| it.replace(BARE, "")));
+    assert_eq!(shown(&mut natives, |_, it| assert!(it.send_bare(now(), b"secret"))), 2);
+    assert_eq!(shown(&mut natives, |_, it| it.send(Some(b"secret"))), 0);
+    assert_eq!(shown(&mut tabs, |_, it| assert!(!it.send_bare(now(), b"secret"))), 0);
+}
+
+#[test]
+fn an_address_that_a_rival_names_gets_a_few_checks_and_no_data_whatever_it_answers_in_its_name() {
+    let mut ends = linked(|it| it.into());
+    let (own, victim) = (ends[0].paths.chosen().unwrap().0, "127.0.0.9:9".parse().unwrap());
+    ends[0].handle_candidate("candidate:1 1 udp 2147483647 127.0.0.9 9 typ host");
+    let mut sent = overhear(&mut ends, 60 * 60, |_, it| it.send(None));
+    let to_victim = |sent: &[Transmit]| sent.iter().filter(|it| it.destination == victim).count();
+    assert!((1..=8).contains(&to_victim(&sent)), "{} in a minute", to_victim(&sent));
+
+    // The rival falls silent, and its answers seem to come from the victim.
+    sent.clear();
+    for _ in 0..600 {
+        feigned::pass(Duration::from_millis(16));
+        ends[0].tick(&[]);
+        assert!(ends[0].send_bare(now(), b"race"));
+        for it in ends[0].poll_transmits() {
+            ends[1].handle_datagram(now(), (it.destination, it.source), &it.contents);
+            sent.extend(Some(it).filter(|it| ![CHECK, ANSWER].contains(&&it.contents[..2])));
+        }
+        for it in ends[1].poll_transmits() {
+            ends[0].handle_datagram(now(), (own, victim), &it.contents);
+        }
+    }
+    assert_eq!(to_victim(&sent), 0);
+}
+
+#[test]
+fn acknowledgements_go_with_datagrams_even_after_an_outage_and_alone_if_none_follows() {
+    let mut ends = linked(|it| it.into());
+    run(&mut ends, Duration::from_secs(3), true);
+    assert!(run(&mut ends, Duration::from_secs(3), false));
+    let sealed = |sent: Vec<Transmit>| sent.iter().filter(|it| it.contents[0] >= 20).count();
+    let packets = sealed(overhear(&mut ends, 100, |_, it| it.send(Some(b"hi"))));
+    assert!((200..=202).contains(&packets), "{packets} packets for 200 datagrams");
+    assert_eq!(ends[1].messages.len(), 100);
+    // Every second packet is acknowledged at once, so the first end is left holding one.
+    overhear(&mut ends, 1, |_, it| (0..2).for_each(|_| it.send(Some(b"hi"))));
+    assert_eq!(sealed(overhear(&mut ends, 4, |_, _| ())), 1);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

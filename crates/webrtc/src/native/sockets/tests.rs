@@ -1,4 +1,7 @@
 use skidline_sync::SecretKey;
+use stun_types::attribute::XorMappedAddress;
+use stun_types::message::{Message, MessageWriteVec};
+use stun_types::prelude::*;
 
 use super::*;
 use crate::letter::{Down, encode};
@@ -11,7 +14,7 @@ fn answer(board: &mut Board, server: &UdpSocket, public: SocketAddr) {
     let (began, mut buffer) = (Instant::now(), [0; 2048]);
     let (length, local) = loop {
         assert!(
-            began.elapsed() < ASK.1 - Duration::from_secs(1),
+            began.elapsed() < RENEWAL.1 - Duration::from_secs(1),
             "it does not ask before that is due anyway"
         );
         board.handle_time(Instant::now());
@@ -22,7 +25,7 @@ fn answer(board: &mut Board, server: &UdpSocket, public: SocketAddr) {
     let request = Message::from_bytes(&buffer[..length]).unwrap();
     let mut answer = Message::builder_success(&request, MessageWriteVec::new());
     answer.add_attribute(&XorMappedAddress::new(public, request.transaction_id())).unwrap();
-    board.handle_datagram(server.local_addr().unwrap(), local, &answer.finish());
+    board.handle_datagram(now(), server.local_addr().unwrap(), local, &answer.finish());
 }
 
 #[test]
@@ -30,7 +33,7 @@ fn one_who_dials_learns_its_routers_new_address_and_offers_the_old_no_more() {
     let server = UdpSocket::bind("127.0.0.1:0").unwrap();
     server.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
     let mut sockets = Sockets::bind(Some([127, 0, 0, 1].into())).unwrap();
-    sockets.add_server(server.local_addr().unwrap(), &"stun:test".parse().unwrap());
+    sockets.add_server(vec![server.local_addr().unwrap()], &"stun:test".parse().unwrap());
     let mut board = Board::new(sockets, SecretKey::from_seed([1; 32]), &Meeting::new("", "room"));
     let public =
         |board: &Board| Vec::from_iter(board.context.candidates()[1..].iter().map(Candidate::addr));

@@ -9,7 +9,7 @@ use skidline_lab::network::HEADER_BYTES;
 use skidline_lab::plan::Plan;
 use skidline_lab::racer::Display;
 use skidline_lab::trace::{End, Entry, Line, Outcome};
-use skidline_sync::{Config, FRAMES_PER_SECOND, Frame, Seat, Seats, Time, USUAL_SEATS};
+use skidline_sync::{FRAMES_PER_SECOND, Frame, Seat, Seats, Time, USUAL_SEATS};
 
 use super::game::{COUNTDOWN, Karts, Types};
 use super::pacer::Pacer;
@@ -156,7 +156,7 @@ impl Peer {
 
     /// Runs every tick that is due, short of one that could lead to too deep a rollback.
     fn advance(&mut self, pacer: &Pacer) {
-        let max_rollback = i32::from(Config::default().max_rollback);
+        let max_rollback = self.setup.max_rollback as i32;
         loop {
             let tick = self.session.current_frame();
             let frame = tick / self.setup.ticks();

@@ -10,6 +10,7 @@ pub struct Setup {
     /// GGRS's prediction window in frames. It keeps only twice as many received inputs.
     pub window: usize,
     pub input_delay: i32,
+    pub max_rollback: u32,
     pub pacing: Pacing,
     /// For GGRS on a thread of its own: how long after its beat a frame is stepped. GGRS sends an input
     /// and steps the game in one call, so it then runs two ticks a frame: one to send, and one to step.
@@ -42,6 +43,7 @@ const EXAMPLE: Setup = Setup {
     about: "as GGRS's example: a window of 3, and 10% slower while ahead",
     window: 3,
     input_delay: 6,
+    max_rollback: 2,
     pacing: Pacing::Example,
     cushion: None,
     catch_up: 0,
@@ -122,6 +124,13 @@ pub const SETUPS: [Setup; 11] =
     [EXAMPLE, WIDE, ADVICE, LOCKED, DELAY_7, DELAY_8, TWICE, CATCH_UP, HASTY, THREAD, LATE];
 
 impl Setup {
+    /// The same with so deep a rollback, and as much less input delay.
+    pub fn with_rollback(self, max_rollback: u8) -> Setup {
+        let more = u32::from(max_rollback) - self.max_rollback;
+        let (window, input_delay) = (self.window + more as usize, self.input_delay - more as i32);
+        Setup { window, input_delay, max_rollback: max_rollback.into(), ..self }
+    }
+
     /// How long a frame's turn waits for a missing input. Only a thread of its own can wait.
     pub fn grace(&self) -> Duration {
         Duration::from_micros(if self.cushion.is_some() { 7_900 } else { 0 })

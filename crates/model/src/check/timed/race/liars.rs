@@ -189,7 +189,9 @@ impl Race {
                 let (fewer, any) =
                     (some(&mut self.rng, named, 50), some(&mut self.rng, active, 30));
                 let out = pick(&mut self.rng, &[named, named, named, fewer, named | any]);
-                rulings.push(Ruling::Strike { after, out });
+                let kept = pick(&mut self.rng, &[0, 0, 0, 1, 3]);
+                let strike = Strike::bare(after + i32::from(kept), out);
+                rulings.push(Ruling::Strike(Strike { kept, ..strike }));
             }
         }
         rulings.extend(
@@ -241,7 +243,7 @@ impl Race {
             // Or each favourite is told its own frame, and the rest an early one.
             let flattery = frames[0] - if self.plan.favourites.contains(me) { 0 } else { 20 };
             let after = if self.plan.epoch == 4 { flattery } else { after };
-            lies.push(Word::Halt(by, Halt { turn, after }));
+            lies.push(Word::Halt(by, Halt::bare(turn, after)));
         }
     }
 

@@ -1,11 +1,11 @@
-//! When a game is given a frame: the library's `Accord`, wired as `policy/permits.rs::standing` is.
+//! When a game is given a frame: the library's `Accord`, wired as `policy/standing.rs::on_words` is.
 //!
 //! A seat that only watches also waits for racers' words there. It is left out here, so that no claim rests on it.
 
 use skidline_sync::Bytes;
 use skidline_sync::wire::minority;
 
-use super::super::code::{Progress, keeps};
+use super::super::code::keeps;
 use super::*;
 
 /// What honest games have been given.
@@ -44,7 +44,8 @@ impl Race {
 
     /// Notes a strike that is beyond the bound: liars fill what a quorum shares with a game and its witnesses,
     /// and all of those may be liars or out of the race.
-    pub(super) fn note_strike(&mut self, height: Height, after: Frame, out: Seats) {
+    pub(super) fn note_strike(&mut self, height: Height, strike: Strike) {
+        let Strike { after, out, .. } = strike;
         let Cast { seats, liars, .. } = self.cast;
         let level = self.racers.0.iter().flatten().filter(|it| it.log.height() == height);
         let active = level.filter_map(|it| it.outlook(&self.streams).active_after(after)).next();
@@ -52,7 +53,8 @@ impl Race {
         let is_beyond = liars.len() + seats.len() >= witnesses + self.cast.quorum()
             && (liars | gone).len() >= witnesses;
         if let Some(settled) = self.settled.as_mut().filter(|_| is_beyond && !out.is_empty()) {
-            settled.unpromised_after.get_or_insert(after);
+            // They could as well have struck there as have kept the frames after it.
+            settled.unpromised_after.get_or_insert(strike.halted());
         }
     }
 }

@@ -81,19 +81,49 @@ impl Streams {
 const COUNTS: Option<Seats> = Some(Seats::NONE);
 
 #[test]
-fn an_input_is_dropped_only_if_every_juror_lacked_it_and_then_even_where_it_is_held() {
+fn an_input_is_dropped_only_if_all_jurors_but_one_lacked_it_and_then_even_where_it_is_held() {
     for held in [9, 99] {
         assert_eq!(
             Streams::up_to(12).hold("7", held).lacked_by("0123456").dropped(),
             Some(seats("7"))
         );
     }
-    assert_eq!(Streams::up_to(12).lacked_by("012345").dropped(), COUNTS);
+    let dropped = |jurors| Streams::up_to(12).lacked_by(jurors).dropped();
+    assert_eq!(["012345", "01234"].map(dropped), [Some(seats("7")), COUNTS]);
+    assert_eq!(Streams::up_to(12).hold("6", 11).lacked_by("012345").dropped(), Some(seats("7")));
+}
+
+#[test]
+fn nobody_is_outvoted_on_a_jury_that_is_no_more_than_a_quorum() {
+    let dropped = |jurors| Streams::up_to(12).strike("56", 5).lacked_by(jurors).dropped();
+    assert_eq!(["01234", "0123"].map(dropped), [Some(seats("7")), COUNTS]);
+}
+
+#[test]
+fn every_input_counts_in_a_frame_that_a_strike_has_kept() {
+    let dropped = |kept| {
+        let mut streams = Streams::up_to(12).lacked_by("0123456");
+        streams.amendments.push((Frame(11), Amendment::Keep(kept)));
+        streams.dropped()
+    };
+    assert_eq!([1, 2].map(dropped), [Some(seats("7")), COUNTS]);
+}
+
+#[test]
+fn seats_on_poor_lines_are_off_the_jury_while_more_than_a_quorum_remain() {
+    let jury = |delayed| {
+        let streams = Streams::up_to(12).mark(delayed, 9, |mark| mark.extra_delay = 1);
+        streams.history(9).roll().jury(seat(7))
+    };
+    assert_eq!(["", "37", "146"].map(jury), ["0123456", "012456", "02356"].map(seats));
+    let dropped = Streams::up_to(30).lacked_by("0123456");
+    let judges = |frame| dropped.history(frame).roll().jury(seat(0)).contains(seat(7));
+    assert_eq!([13, 14].map(judges), [false, true], "it has to make up for a drop");
 }
 
 #[test]
 fn a_frame_waits_for_an_input_that_a_juror_had_and_for_a_juror_that_has_yet_to_say() {
-    let waiting = |streams: Streams| streams.lacked_by("012345").history(10).waiting();
+    let waiting = |streams: Streams| streams.lacked_by("01234").history(10).waiting();
     let for_7 = |streams| Waiting { inputs: seats("7"), streams: seats(streams) };
     assert_eq!(waiting(Streams::up_to(12).hold("7", 9)), for_7("7"));
     assert_eq!(waiting(Streams::up_to(12).hold("6", 11)), for_7("6"));
@@ -101,8 +131,8 @@ fn a_frame_waits_for_an_input_that_a_juror_had_and_for_a_juror_that_has_yet_to_s
 }
 
 #[test]
-fn a_juror_settles_what_it_holds_at_once_unless_it_has_said_that_it_lacked_it() {
-    let streams = Streams::up_to(10).hold("1", 12).lacked_by("1");
+fn a_juror_settles_what_it_holds_on_one_more_verdict_unless_it_has_said_that_it_lacked_it() {
+    let streams = Streams::up_to(10).hold("123", 12).lacked_by("12");
     assert_eq!((streams.dropped(), streams.clone().seen_by(0).dropped()), (None, COUNTS));
     assert_eq!(streams.hold("0", 12).lacked_by("0").seen_by(0).dropped(), None);
 }
@@ -112,7 +142,7 @@ fn the_verdict_is_that_of_the_first_mark_which_judges_so_far() {
     let dropped = |lacked_at| {
         let longer = |mark: &mut Mark| mark.deadlines.set(seat(7), Deadlines::LONGEST);
         let streams = (12..20).fold(Streams::up_to(30), |it, at| it.mark("6", at, longer));
-        streams.lacked_by("012345").mark("6", lacked_at, |mark| mark.lacked = seats("7")).dropped()
+        streams.lacked_by("01234").mark("6", lacked_at, |mark| mark.lacked = seats("7")).dropped()
     };
     assert_eq!([12, 20, 21].map(dropped), [COUNTS, Some(seats("7")), COUNTS]);
 }
@@ -256,7 +286,7 @@ fn each_ruling_on_one_frame_is_applied_once_and_in_order_whenever_it_comes() {
 #[test]
 fn a_juror_is_sure_of_a_frame_only_once_the_verdicts_on_it_are_signed() {
     let sure = |streams: Streams| streams.history(10).sure(&streams).0;
-    let streams = Streams::up_to(10).hold("1", 12).seen_by(0);
+    let streams = Streams::up_to(10).hold("12", 12).seen_by(0);
     assert_eq!(streams.history(10).frame(), Frame(10));
     assert_eq!([sure(streams.clone()), sure(streams.hold("0", 12))], [8, 10]);
 }

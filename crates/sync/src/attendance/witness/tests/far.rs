@@ -51,23 +51,6 @@ impl Stand {
 }
 
 #[test]
-fn it_waits_longer_for_an_input_that_another_peer_holds() {
-    let mut stand = Stand { held_elsewhere: seats("7"), ..Stand::far(&Config::default()) };
-    assert_eq!(stand.patience() + 4, 14);
-}
-
-#[test]
-fn the_rest_of_a_gap_is_lacked_at_once_unless_its_seat_has_an_extra_delay() {
-    let deadline = |extra_delay| {
-        let mut stand = Stand::far(&Config::default());
-        stand.extra_delays[seat(7)] = extra_delay;
-        stand.race(90);
-        stand.pass(20, "7").pop().unwrap().deadlines.of(seat(7))
-    };
-    assert_eq!([0, 1].map(deadline), [0, 3]);
-}
-
-#[test]
 fn for_three_seconds_after_a_drop_a_seat_gets_only_the_time_that_its_link_needs() {
     let patience = |beats| {
         let mut stand = Stand::far(&Config::default());
@@ -90,15 +73,6 @@ fn but_it_gets_the_allowance_while_lines_are_busy_and_a_new_process_gets_all_its
         stand.patience() + 4
     };
     assert_eq!([(true, 0), (true, 1), (false, 1)].map(patience), [8, 17, 12]);
-}
-
-#[test]
-fn the_gap_that_put_a_seat_out_earns_it_no_longer_deadline() {
-    let mut stand = Stand::far(&Config::default());
-    stand.drop_out();
-    stand.returning[seat(7)] = Some(0);
-    stand.pass(1, "");
-    assert!(stand.witness.watches[seat(7)].transits.iter().all(|&it| it <= 5));
 }
 
 #[test]
@@ -156,4 +130,17 @@ fn a_seat_that_is_put_out_with_none_of_its_inputs_dropped_is_never_on_probation(
         stand.witness.handle_roll(&stand.roll);
         assert!(!stand.witness.is_on_probation(seat(7)));
     }
+}
+
+#[test]
+fn a_seat_that_signs_early_gets_as_long_as_the_farthest_unless_its_last_gap_was_long() {
+    let patience = |gap| {
+        let mut stand = Stand::far(&Config::default());
+        stand.step(gap, "7");
+        stand.race(1);
+        stand.extra_delays[seat(7)] = 6;
+        stand.race(300);
+        stand.patience() + 4 - 6
+    };
+    assert_eq!([8, 20].map(patience), [8, 2]);
 }

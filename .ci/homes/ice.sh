@@ -1,0 +1,350 @@
+# The tests of .ci/nat for races over ICE: a league's, and a link's. Player N is `pN`, on `pcN`.
+
+ice_tests=(league_of_eight league_down ice_cones ice_symmetric ice_lossy ice_again ice_outage ice_forgotten new_address other_interface
+    relays_die ice_throttled expired_login ipv6_alone no_udp ice_hidden hidden_by_link)
+
+# ---- A league that is given nothing but its relays, and so introduces the seats itself.
+
+# league SECONDS KIND...: with a seat and a home for each kind of router.
+league() {
+    internet_with_turn
+    seats=$(seq $(($# - 1))) league_flags=(--seconds "$1" --seats $(($# - 1)))
+    for n in $seats; do
+        if [ "${*:n+1:1}" = ipv6 ]; then home_on_ipv6 $n; else home $n "${*:n+1:1}"; fi
+    done
+    for n in 2 3; do
+        league_flags+=(--relay "r$n=turn:turn$n.test:3478,turns:turn$n.test:443")
+    done
+    start_league
+}
+
+start_league() {
+    SKIDLINE_RELAY_SECRET=$(cat "$dir/secret") ip netns exec "$prefix-$world-net" "$skidline" league \
+        --listen '[::]:8420' --data "$dir/league" "${league_flags[@]}" >"$dir/league.log" 2>&1 &
+    echo $! >"$dir/league.pid"
+    disown
+    until_true "the league listens" inside net bash -c "ss -Htln 'sport = 8420' | grep -q ."
+}
+
+# queue N FLAG...
+queue() { player "pc$1" "p$1" join --league "http://${league_at:-$RELAY_IP}:8420" --league-cert "$dir/relay.pem" "${@:2}"; }
+
+# Those who have not queued yet do so, and soon all race with every link up.
+all_race() {
+    for n in $seats; do [ -e "$dir/p$n.pid" ] || queue $n "$@"; done
+    for n in $seats; do says p$n "Racing: $(($(wc -w <<<"$seats") - 1)) links by WebRTC"; done
+}
+
+# counted [COUNT REMOVED]: so many hold one result, by default all with nobody removed, and the league has counted just that.
+counted() {
+    folders='league-*/*' agree "${1:-$(wc -w <<<"$seats")}" "${2:-}" $(printf 'pc%s ' $seats)
+    local race=("$dir"/pc2/league-*/*/)
+    fetch() {
+        inside net python3 -c 'import sys, urllib.request as it; sys.stdout.buffer.write(it.urlopen(sys.argv[1]).read())' \
+            "http://$RELAY_IP:8420/v1/races/$(basename "${race[0]}")$1"
+    }
+    fetch "" | grep '"state":"finished"' >/dev/null
+    fetch /result >"$dir/counted.json"
+    local verdict
+    verdict=$("$skidline" verify "$dir/counted.json" --roster "${race[0]}/roster.json" | sed -n 's/; signed by.*//p')
+    grep -qF "${verdict:?}" "$dir/results"
+}
+
+# rule N RULE...: for what passes that home's router.
+rule() { inside "router$1" nft insert rule ip home through "${@:2}"; }
+
+mend() { inside "router$1" nft flush chain ip home through; }
+
+# now_says NAME PATTERN: in the last thing that it has said of its links.
+now_says() {
+    until_true "$1 now says \"$2\"" bash -c 'grep -a ^Racing "$0" | tail -n 1 | grep -qE "$1"' "$dir/$1.log" "$2"
+}
+
+# ---- The tests.
+
+# Six ordinary routers and two symmetric ones. One player hides, and one crashes and rejoins.
+league_of_eight() {
+    league 20 cone cone cone cone cone cone symmetric symmetric
+    queue 6 --relay-only
+    all_race
+    now_says p6 '\(7 relayed\)'
+    crash p7
+    says p1 "p7 dropped out"
+    queue 7
+    says p1 "p7 came back"
+    counted
+}
+
+# While the league is down, a relayed player crashes and rejoins, and then a direct one, who must find the first anew.
+league_down() {
+    league 25 cone symmetric cone
+    all_race
+    crash league
+    for n in 2 3; do
+        sleep 2
+        crash p$n
+        says p1 "p$n dropped out"
+        queue $n
+        says p1 "p$n came back"
+        says p$n "Racing: 2 links by WebRTC"
+    done
+    says p1 "Result verified"
+    start_league
+    counted
+}
+
+# Holes are punched between ordinary routers. When that path dies a relay takes over, though the league is down.
+ice_cones() {
+    league 20 cone cone cone
+    all_race
+    for n in $seats; do now_says p$n '\(0 relayed\)'; done
+    crash league
+    for way in saddr daddr; do rule 1 ip $way '{ 198.51.100.12, 198.51.100.13 }' drop; done
+    now_says p1 '\(2 relayed\)'
+    says p1 "Result verified"
+    start_league
+    counted
+}
+
+# No hole can be punched. One computer dies, and then another player crashes and rejoins.
+ice_symmetric() {
+    league 25 symmetric symmetric symmetric symmetric symmetric symmetric
+    all_race
+    sleep 2
+    power_off pc1
+    says p2 "p1 dropped out"
+    crash p3
+    says p2 "p3 dropped out"
+    queue 3
+    says p2 "p3 came back"
+    counted 5 "; removed [0-7]"
+}
+
+# Lines that lose packets from the start. Holes are punched all the same, and a player crashes and rejoins.
+ice_lossy() {
+    league 20 cone cone symmetric
+    lose_packets
+    rule 2 ip saddr 198.51.100.11 ct state established @th,64,8 0xfe counter
+    all_race
+    until_true "the race goes direct" inside router2 bash -c 'nft list chain ip home through | grep -E "packets [0-9]{3}"'
+    crash p1
+    says p2 "p1 dropped out"
+    queue 1
+    says p2 "p1 came back"
+    counted
+}
+
+# Two races by the same processes, each with its own logins. A player crashes in the second.
+ice_again() {
+    league 12 cone cone symmetric
+    all_race --races 2
+    has_raced_again() { sed -n '/Result verified/,$p' "$dir/p1.log" | grep "Racing: 2 links"; }
+    until_true "the second race is on" has_raced_again
+    crash p3
+    : >"$dir/p1.log"
+    says p1 "p3 dropped out"
+    queue 3
+    says p1 "p3 came back"
+    local races=("$dir"/pc1/league-*/*/call.json)
+    [ ${#races[@]} = 2 ]
+    for call in "${races[@]}"; do folders="league-*/$(basename "$(dirname "$call")")" agree 3 "" pc1 pc2 pc3; done
+}
+
+# A player who races through the relays is cut off for 7 s.
+ice_outage() {
+    league 25 cone cone cone
+    queue 1 --relay-only
+    all_race
+    rule 1 drop
+    sleep 7
+    mend 1
+    counted
+}
+
+# A router forgets a player's mappings and connections. Its packets leave from other ports, and those for the old ones are lost.
+ice_forgotten() {
+    league 25 symmetric cone cone
+    all_race
+    local ports
+    ports=$(inside pc1 ss -Htn dst $RELAY_IP | awk '{ sub(/.*:/, "", $4); print $4 }' | paste -sd,)
+    for way in sport dport; do rule 1 tcp $way "{ $ports }" drop; done
+    inside router1 nft -f - <<<'table ip forget {
+        chain anew { type filter hook prerouting priority raw; meta l4proto udp ct zone set 1; }
+    }'
+    counted
+}
+
+# The router of a relayed player is given another address, and then that of a direct one.
+new_address() {
+    league 30 symmetric cone cone cone
+    all_race
+    for n in 1 2; do
+        inside router$n ip address del 198.51.100.1$n/24 dev wan
+        inside router$n ip address add 198.51.100.2$n/24 dev wan
+        sleep 12
+    done
+    counted
+}
+
+# A computer loses its cable, and a second later is on another network, behind another router.
+other_interface() {
+    league 25 cone cone cone
+    home 4 cone
+    all_race
+    inside pc1 ip link delete eth
+    sleep 1
+    inside pc4 ip link set eth netns "$prefix-$world-pc1" name wifi
+    inside pc1 ip link set wifi up
+    inside pc1 ip address add 192.168.4.2/24 dev wifi
+    inside pc1 ip route add default via 192.168.4.1
+    counted
+}
+
+# Every link is relayed. Each relay in turn is dead for longer than a seat is kept.
+relays_die() {
+    league 36 symmetric symmetric symmetric
+    all_race
+    sleep 2
+    power_off turn2
+    sleep 12
+    turn 2
+    sleep 6
+    power_off turn3
+    counted
+    for n in 2 3; do says p1 "^warning: this seat can't use turns?:turn$n.test"; done
+}
+
+# The relays take less than a hidden player sends, who is told so.
+ice_throttled() {
+    turn_limits='--max-bps 5000' league 40 cone cone cone cone
+    queue 1 --relay-only
+    for n in 2 3 4; do queue $n; done
+    says p1 "^warning: the relay turn:.* throttles this seat"
+    for n in $seats; do power_off pc$n; done
+    grep -m1 "throttles this seat" "$dir/p1.log" >"$dir/results"
+}
+
+# One player has only IPv6, and the others only IPv4. It crashes and rejoins.
+ipv6_alone() {
+    league 20 ipv6 cone symmetric
+    local on_ipv6='[2001:db8::1]'
+    league_at=$on_ipv6 queue 1
+    all_race
+    crash p1
+    says p2 "p1 dropped out"
+    league_at=$on_ipv6 queue 1
+    counted
+}
+
+# A router passes no UDP at all, so its player races over TLS. That player is then cut off for 7 s.
+no_udp() {
+    league 25 cone cone cone
+    rule 1 meta l4proto udp drop
+    all_race
+    now_says p1 '\(2 relayed\)'
+    inside router1 nft -f - <<<'table ip cut { chain through { type filter hook forward priority filter; drop; }; }'
+    sleep 7
+    inside router1 nft delete table ip cut
+    counted
+}
+
+# capture N: keeps every IP packet that comes to that home's router.
+capture() {
+    inside "router$1" python3 -uc '
+import socket, sys
+wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+wire.setsockopt(socket.SOL_SOCKET, 33, 1 << 24)  # SO_RCVBUFFORCE
+wire.bind(("wan", 0x800))
+print("capturing")
+while True: print(wire.recv(1 << 16).hex(" "))' >"$dir/capture$1.txt" &
+    disown
+    until_true "the capture runs" grep -sq capturing "$dir/capture$1.txt"
+}
+
+# has_seen N M: whether home N's capture has an address of home M's: as bytes, as STUN masks them, or as text.
+has_seen() {
+    python3 -c '
+import socket, sys
+for ip in sys.argv[1:]:
+    plain = socket.inet_aton(ip)
+    for form in plain, (int.from_bytes(plain, "big") ^ 0x2112A442).to_bytes(4, "big"), ip.encode():
+        print(form.hex(" "))' "198.51.100.1$2" "192.168.$2.2" | grep -cFf - "$dir/capture$1.txt"
+}
+
+# The second player is to hide. Her router counts what she sends to any but the servers.
+watch_the_hider() {
+    rule 2 iifname lan ip daddr != "{ $RELAY_IP, 198.51.100.2, 198.51.100.3 }" counter
+    capture 1
+}
+
+# Her address is in no packet that a rival got, though the third player's is.
+has_hidden() {
+    inside router2 nft list chain ip home through | grep "counter packets 0 "
+    has_seen 1 3
+    if has_seen 1 2; then return 1; fi
+}
+
+ice_hidden() {
+    league 12 cone cone cone
+    watch_the_hider
+    queue 2 --relay-only
+    all_race
+    crash p2
+    says p1 "p2 dropped out"
+    queue 2 --relay-only
+    counted
+    has_hidden
+}
+
+# ---- Races by a link.
+
+# link_race KIND FLAG...: three homes, a host in the first, and a `skidline serve` with these flags.
+link_race() {
+    for n in 1 2 3; do home $n "$1"; done
+    inside net "$skidline" serve --listen $RELAY_IP:8080 "${@:2}" >"$dir/serve.log" 2>&1 &
+    says serve 8080
+    host pc1 p1 --players 3 --seconds 14 --no-relay --server "http://$RELAY_IP:8080"
+    says p1 "^ *http://"
+    ticket=$(grep -o 'http://.*' "$dir/p1.log")
+}
+
+# A guest hides, and stays hidden when she rejoins without the flags. No datagram goes bare before there is a race to encrypt it.
+hidden_by_link() {
+    internet_with_turn
+    link_race cone --turn=turn:198.51.100.{2,3}:3478 --turn-secret "$dir/secret"
+    watch_the_hider
+    # By itself, or after the four bytes of a relay's channel.
+    rule 3 meta l4proto udp @th,64,8 '{ 0xfd, 0xfe }' counter
+    rule 3 meta l4proto udp @th,64,2 1 @th,96,8 '{ 0xfd, 0xfe }' counter
+    has_gone_bare() { inside router3 nft list chain ip home through | grep "packets [1-9]"; }
+    join pc3 p3
+    says p3 "In the lobby"
+    player pc2 wary join "$ticket" --relay-only
+    says wary "which would learn your address"
+    sleep 2
+    if has_gone_bare; then return 1; fi
+    join pc2 p2 --relay-only --trust-relay "http://$RELAY_IP:8080"
+    says p2 'Racing: 7 links by WebRTC \(7 relayed\)'
+    crash p2
+    says p3 "p2 dropped out"
+    join pc2 p2
+    says p2 "so it stays hidden"
+    agree 8 "" pc1 pc2 pc3
+    has_gone_bare
+    has_hidden
+}
+
+# The login for one relay expired a minute ago. That relay refuses it, the players are told, and the other carries the race.
+expired_login() {
+    internet_with_turn
+    login() {
+        local user=$((EPOCHSECONDS + $1)):$2
+        echo "$user:$(printf %s "$user" | openssl dgst -sha1 -hmac "$(cat "$dir/secret")" -binary | base64)"
+    }
+    link_race symmetric "--ice=turn:$(login -60 old)@198.51.100.2:3478" "--ice=turn:$(login 600 new)@198.51.100.3:3478"
+    for n in 2 3; do join pc$n p$n; done
+    says p2 "^warning: .*198.51.100.2:3478: .*(login|password)"
+    says p2 "Racing: 7 links by WebRTC"
+    if inside turn2 ss -Huan 'sport >= 49152' | grep .; then return 1; fi
+    agree 8 "" pc1 pc2 pc3
+}

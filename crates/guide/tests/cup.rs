@@ -1,0 +1,27 @@
+//! `docs/party.md` does what it says.
+
+use std::process::Command;
+
+fn race_a_cup(players: usize) {
+    let (folder, mut cup) =
+        (tempfile::tempdir().unwrap(), Command::new(env!("CARGO_BIN_EXE_coins-cup")));
+    let output = cup.arg(players.to_string()).current_dir(folder.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let said = String::from_utf8(output.stdout).unwrap();
+    let cups =
+        Vec::from_iter(said.lines().filter_map(|it| Some(it.split_once(" saw the cup end ")?.1)));
+    assert_eq!(cups, vec![cups[0]; players]);
+    assert_eq!(cups[0].matches("Some(").count(), 4 * players, "each has a place in four races");
+    assert_eq!(said.matches("says good luck").count(), 4 * players * (players - 1));
+    assert!(folder.path().join("cup/kart-0/4/result.json").exists());
+}
+
+#[test]
+fn three_race_a_cup() {
+    race_a_cup(3);
+}
+
+#[test]
+fn so_does_one_alone() {
+    race_a_cup(1);
+}

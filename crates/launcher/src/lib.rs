@@ -1,0 +1,12 @@
+//! The lab's races as real processes, for any game: the `launcher` that starts and troubles them, and the `peer` that each is.
+
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+pub mod impaired;
+mod launcher;
+pub mod orders;
+pub mod peer;
+pub mod system;
+mod tail;
+
+pub use launcher::{Heat, Spawner, run};

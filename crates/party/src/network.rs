@@ -1,0 +1,55 @@
+//! What a party needs from a network: unreliable datagrams to keys that come and go.
+
+#[cfg(all(feature = "iroh", not(target_arch = "wasm32")))]
+pub mod iroh;
+#[cfg(not(target_arch = "wasm32"))]
+pub mod transport;
+#[cfg(not(target_arch = "wasm32"))]
+pub mod udp;
+#[cfg(any(feature = "webrtc", target_arch = "wasm32"))]
+pub mod webrtc;
+
+use std::io;
+
+use skidline_sync::{PublicKey, Roster, Time, Wake};
+
+use crate::Contact;
+
+/// Carries the datagrams of a party and of its races. It may lose, repeat, reorder and damage them.
+///
+/// Only [`wait`](Network::wait) blocks. A datagram that can't be sent is lost, not an error.
+pub trait Network {
+    /// What the others need to find this end.
+    fn address(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    /// Keeps a way open to each of these, until the next call. Anyone else may still call, and must be answerable.
+    fn keep(&mut self, _contacts: &[Contact]) {}
+
+    /// Says which race it is about to carry too, or that this is over.
+    fn set_race(&mut self, _roster: Option<&Roster>) {}
+
+    /// Closes the connections that would only cost, while nothing is to be sent for long. The next [`keep`](Network::keep) dials again.
+    fn hang_up(&mut self) {}
+
+    /// Queues a datagram.
+    fn send(&mut self, to: &PublicKey, datagram: &[u8]);
+
+    /// Sends what is queued.
+    fn flush(&mut self) {}
+
+    /// Hands `deliver` one small batch of datagrams, each with the time when it came. Says whether more may be waiting.
+    fn receive(&mut self, deliver: &mut dyn FnMut(&[u8], Time)) -> io::Result<bool>;
+
+    /// The `nth` datagram of the last batch is the newest of `key`'s: send to where it came from.
+    fn follow(&mut self, _key: &PublicKey, _nth: usize) {}
+
+    /// Where `key` was last followed to, if that is an address that others could use.
+    fn sighting(&self, _key: &PublicKey) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Sleeps until `wake` says. It may return early.
+    fn wait(&mut self, wake: Wake) -> io::Result<()>;
+}

@@ -1,0 +1,108 @@
+//! A party on WebRTC, natively or in a browser.
+
+use std::io;
+
+#[cfg(not(target_arch = "wasm32"))]
+use skidline_net::Transport;
+use skidline_sync::{MAX_SEATS, PublicKey, Time, Wake};
+use skidline_webrtc::Endpoint;
+
+use crate::{Contact, Network};
+
+const BATCH: usize = 32;
+
+/// A [`Network`] over an [`Endpoint`]. Every member opens its own with its key, and with the same [`Meeting`](skidline_webrtc::Meeting).
+///
+/// Whoever enters the meeting's room is given a link, and so learns the members' addresses. So make the room's name hard to guess.
+pub struct OverWebRtc {
+    endpoint: Endpoint,
+    kept: Vec<PublicKey>,
+    #[cfg(not(target_arch = "wasm32"))]
+    race: Option<(skidline_webrtc::Mesh, skidline_sync::Roster)>,
+}
+
+impl OverWebRtc {
+    /// Takes over the links of `endpoint`.
+    pub fn new(endpoint: &Endpoint) -> OverWebRtc {
+        endpoint.admit_strangers(MAX_SEATS);
+        endpoint.await_newcomers(true);
+        OverWebRtc {
+            endpoint: endpoint.clone(),
+            kept: Vec::new(),
+            #[cfg(not(target_arch = "wasm32"))]
+            race: None,
+        }
+    }
+
+    #[cfg(target_arch = "wasm32")]
+    pub(crate) fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+}
+
+impl Drop for OverWebRtc {
+    fn drop(&mut self) {
+        self.endpoint.admit_strangers(0);
+        self.endpoint.await_newcomers(false);
+        // A goodbye may still be on its way.
+        self.kept.iter().for_each(|key| self.endpoint.release(key));
+    }
+}
+
+impl Network for OverWebRtc {
+    fn keep(&mut self, contacts: &[Contact]) {
+        let keys = Vec::from_iter(contacts.iter().map(|it| it.key));
+        self.kept
+            .iter()
+            .filter(|it| !keys.contains(it))
+            .for_each(|it| self.endpoint.disconnect(it));
+        keys.iter().filter(|it| !self.kept.contains(it)).for_each(|it| self.endpoint.connect(*it));
+        self.kept = keys;
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
+    fn set_race(&mut self, roster: Option<&skidline_sync::Roster>) {
+        self.race = roster.map(|it| (skidline_webrtc::Mesh::new(&self.endpoint, it), it.clone()));
+        self.kept.iter().for_each(|it| self.endpoint.connect(*it));
+    }
+
+    fn send(&mut self, to: &PublicKey, datagram: &[u8]) {
+        #[cfg(not(target_arch = "wasm32"))]
+        if let Some((mesh, roster)) = &mut self.race
+            && let Some(seat) = roster.seat_of(to).filter(|_| !crate::is_partys(datagram))
+        {
+            return mesh.send(seat, datagram);
+        }
+        self.endpoint.send(to, datagram);
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
+    fn flush(&mut self) {
+        self.race.iter_mut().for_each(|(mesh, _)| mesh.flush());
+    }
+
+    fn receive(&mut self, deliver: &mut dyn FnMut(&[u8], Time)) -> io::Result<bool> {
+        let batch = std::iter::from_fn(|| self.endpoint.receive()).take(BATCH);
+        let more = batch.map(|it| deliver(&it.bytes, it.at)).count() == BATCH;
+        #[cfg(not(target_arch = "wasm32"))]
+        if let Some((mesh, _)) = &mut self.race {
+            return Ok(mesh.receive(|it| deliver(it.bytes, it.at))? | more);
+        }
+        Ok(more)
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
+    fn wait(&mut self, wake: Wake) -> io::Result<()> {
+        if let Some((mesh, _)) = &mut self.race {
+            return mesh.wait(wake);
+        }
+        std::thread::sleep(wake.at - skidline_net::now());
+        Ok(())
+    }
+
+    /// A page can't sleep.
+    #[cfg(target_arch = "wasm32")]
+    fn wait(&mut self, _: Wake) -> io::Result<()> {
+        Ok(())
+    }
+}

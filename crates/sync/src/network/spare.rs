@@ -1,0 +1,60 @@
+//! A big snapshot, sent with what a fast line has to spare beyond the race's own pace.
+//!
+//! Its pieces leave just behind a beat's inputs, and are gone before the next. A tiny datagram to each racer follows
+//! them, so that the [spacing](super::spacing) shows how long the line took. No queue has to form to find its speed,
+//! and the peer that asks has no say in it. See `journal/big-states.md`.
+
+use super::{Network, Supply};
+use crate::Seat;
+use crate::base::sorted;
+use crate::base::time::FRAME;
+use crate::protocol::packet::{Packet, Part, SAFE_DATAGRAM};
+use crate::tuning::BIG_SNAPSHOT;
+
+impl Network {
+    /// Ends a beat's datagrams.
+    pub(super) fn send_spare(
+        &mut self,
+        supply: &Supply,
+        order: &[Seat],
+        packet: &mut Packet,
+        send: &mut impl FnMut(Seat, &[u8]),
+    ) {
+        let fetching = self.links.seats(|link| {
+            let served = link.owed.snapshot.as_ref();
+            served.is_some_and(|(snapshot, _)| snapshot.checkpoint.outline.bytes >= BIG_SNAPSHOT)
+        });
+        // One that races could ask for ever.
+        let returning = (fetching & supply.log.lineup().members()) - supply.situation.racing;
+        if returning.is_empty() || !self.uplink.poll_spare_turn(supply.situation.beat) {
+            return;
+        }
+        let witnesses = supply.situation.racing & self.connected();
+        let links = || witnesses.iter().filter_map(|seat| self.links.get(seat));
+        let speeds = sorted(links().map(|link| link.sure_speed() as u64));
+        // The lower middle one, which liars can't raise.
+        let Some(&speed) = speeds.get(speeds.len().saturating_sub(1) / 2) else { return };
+        let spare = (self.uplink.spare(speed as f64) * FRAME.as_secs_f64()) as usize;
+        let is_slow = spare == 0 && links().all(|link| link.speed().is_some());
+        self.scheduler.handle_spare(spare);
+        for &to in order.iter().filter(|&&to| returning.contains(to)) {
+            while self.scheduler.spare() >= SAFE_DATAGRAM && self.write_piece(to, packet).is_some()
+            {
+                self.flush(to, packet, true, send);
+            }
+        }
+        for to in witnesses.filter(|_| !is_slow) {
+            packet.push(&Part::Extra);
+            self.flush(to, packet, true, send);
+        }
+        self.scheduler.handle_spare(0);
+    }
+
+    fn write_piece(&mut self, to: Seat, packet: &mut Packet) -> Option<()> {
+        let owed = &mut self.links.get_mut(to)?.owed;
+        let ((snapshot, busy), id) = (owed.snapshot.as_mut()?, owed.pieces.pop_front()?);
+        packet.push(&Part::Piece(snapshot.checkpoint.frame, id, snapshot.piece(id)?.to_vec()));
+        *busy = self.now.session;
+        Some(())
+    }
+}

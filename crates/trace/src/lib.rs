@@ -1,0 +1,11 @@
+#![doc = include_str!("../README.md")]
+
+mod line;
+mod tracer;
+mod witness;
+mod write;
+
+pub use line::{End, Entry, Inputs, Line, Outcome, Ruling, Settings, WakeLate};
+pub use tracer::{Refresh, Tracer};
+pub use witness::Witness;
+pub use write::{Writer, open_to_append};

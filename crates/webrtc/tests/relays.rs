@@ -1,0 +1,286 @@
+//! Endpoints and coturn with the sample settings. `.ci/relays` runs these in a network of their own, where each has some addresses.
+
+#[path = "common/race.rs"]
+mod race;
+
+use std::net::{IpAddr, TcpListener};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, UNIX_EPOCH};
+
+use race::Race;
+use skidline_net::fresh_key;
+use skidline_webrtc::{Endpoint, IceServer, Introducer, Meeting, NoPath, Path, Trouble};
+use tempfile::TempDir;
+
+const SECRET: &str = "secret";
+
+struct Relay {
+    ip: IpAddr,
+    process: Child,
+    folder: TempDir,
+}
+
+fn ip(number: u8) -> IpAddr {
+    assert!(std::env::var_os("SKIDLINE_OWN_NETWORK").is_some(), "run it by .ci/relays");
+    [198, 51, 100, number].into()
+}
+
+fn sh(script: String) {
+    let output = Command::new("sh").args(["-ec", &script]).output().unwrap();
+    assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Drops what matches, until the function that it gives is called.
+fn cut(what: String) -> impl FnOnce() {
+    filter(what + " drop")
+}
+
+fn filter(rule: String) -> impl FnOnce() {
+    let table = format!("inet t{}", skidline_webrtc::random::<8>());
+    sh(format!(
+        "nft 'table {table} {{ chain c {{ type filter hook input priority 0; {rule}; }}; }}'"
+    ));
+    move || sh(format!("nft delete table {table}"))
+}
+
+impl Relay {
+    fn start(number: u8, flags: &[&str]) -> Relay {
+        let (ip, folder) = (ip(number), TempDir::new().unwrap());
+        sh(format!(
+            "cd {}; openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=relay -keyout key -out cert \
+            -addext subjectAltName=IP:{ip} -addext basicConstraints=CA:FALSE; openssl x509 -in cert -outform der -out der",
+            folder.path().display()
+        ));
+        let own = format!(
+            "--static-auth-secret {SECRET} -L {ip} -E {ip} -m 1 --cert ./cert --pkey ./key -l stdout --pidfile pid --db db"
+        );
+        let mut command = Command::new("turnserver");
+        command.args(["-c", concat!(env!("CARGO_MANIFEST_DIR"), "/turnserver.conf")]);
+        command
+            .args(own.split(' '))
+            .args(flags)
+            .current_dir(&folder)
+            .stdout(Stdio::null())
+            .stderr(Stdio::null());
+        let relay = Relay { ip, process: command.spawn().unwrap(), folder };
+        let is_up = |_| {
+            std::thread::sleep(Duration::from_millis(50));
+            IceServer::round_trip(&format!("turn:{ip}"), Duration::from_millis(300)).is_ok()
+        };
+        assert!((0..600).any(is_up), "coturn does not answer");
+        relay
+    }
+
+    fn login(&self) -> IceServer {
+        login(&format!("turn:{}", self.ip))
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        let _ = (self.process.kill(), self.process.wait());
+    }
+}
+
+fn login(url: &str) -> IceServer {
+    IceServer::expiring(url, SECRET, "ann", UNIX_EPOCH.elapsed().unwrap().as_secs() + 600)
+}
+
+/// At an introducer of its own, which has the relays' secret.
+fn meeting(number: u8, relays: &[&Relay]) -> Meeting {
+    let listener = TcpListener::bind((ip(number), 80)).unwrap();
+    let ice_servers =
+        relays.iter().map(|it| IceServer { url: it.login().url, ..IceServer::default() }).collect();
+    let introducer =
+        Introducer { ice_servers, relay_secret: Some(SECRET.into()), ..Introducer::default() };
+    std::thread::spawn(|| introducer.serve(listener));
+    Meeting::new(format!("http://{}", ip(number)), "room")
+}
+
+fn open(number: u8, hide_address: bool, meeting: &Meeting) -> Endpoint {
+    Endpoint::open(
+        fresh_key(),
+        &Meeting { bind: Some(ip(number)), hide_address, ..meeting.clone() },
+    )
+    .unwrap()
+}
+
+fn says(endpoint: &Endpoint, words: &str) -> bool {
+    endpoint.troubles().iter().any(|it| it.to_string().contains(words))
+}
+
+#[test]
+#[ignore = "needs coturn"]
+fn each_relay_dies_in_turn_and_the_other_takes_over_with_no_introducer() {
+    let mut relays = vec![Relay::start(11, &[]), Relay::start(12, &[])];
+    let meeting = meeting(10, &[&relays[0], &relays[1]]);
+    let [ann, bob, cy] = [(13, true), (14, true), (15, false)].map(|it| open(it.0, it.1, &meeting));
+    let mut race = Race::new(&[&ann, &bob, &cy]);
+    println!("linked in {:?}", race.until_all_hear());
+    // The second is longer than a seat takes to find that a spare relay has restarted.
+    for (number, rest) in [(11, 7), (12, 22)] {
+        race.run(rest);
+        assert_eq!(ann.troubles(), []);
+        let mend = cut(format!("ip daddr {}", ip(10)));
+        relays.remove(0);
+        println!("heard again in {:?}", race.until_all_hear());
+        assert_eq!(cy.path(&ann.key()), Some(Path::Relayed));
+        mend();
+        relays.push(Relay::start(number, &[]));
+    }
+}
+
+#[test]
+#[ignore = "needs coturn"]
+fn a_direct_path_that_is_cut_gives_way_to_the_relay_and_is_taken_again() {
+    let relay = Relay::start(21, &[]);
+    let meeting = meeting(20, &[&relay]);
+    let [ann, bob] = [22, 23].map(|it| open(it, false, &meeting));
+    let mut race = Race::new(&[&ann, &bob]);
+    race.until_all_hear();
+    race.run(7);
+    let _ = cut(format!("ip daddr {}", ip(20)));
+    let is_direct =
+        |_: &Race| [ann.path(&bob.key()), bob.path(&ann.key())] == [Some(Path::Direct); 2];
+    race.until(is_direct);
+    // One way only, so that Ann goes on hearing Bob.
+    let mend = cut(format!("ip saddr {} ip daddr {}", ip(22), ip(23)));
+    println!("relayed in {:?}", race.until_all_hear());
+    mend();
+    println!("direct in {:?}", race.until(is_direct));
+}
+
+#[test]
+#[ignore = "needs coturn"]
+fn one_who_hides_sends_only_to_its_own_relay_and_the_introducer() {
+    let (own, rivals) = (Relay::start(31, &[]), Relay::start(32, &[]));
+    let meeting = meeting(30, &[&rivals]);
+    let stray = format!("ip saddr {} ip daddr != {} counter", ip(33), own.ip);
+    sh(format!(
+        "nft 'table inet hider {{ chain c {{ type filter hook output priority 0; {stray}; }}; }}'"
+    ));
+    let hider = open(33, true, &Meeting { ice_servers: vec![own.login()], ..meeting.clone() });
+    let mut race = Race::new(&[&hider, &open(34, false, &meeting)]);
+    race.until_all_hear();
+    race.run(3);
+    sh("nft list table inet hider | grep 'packets 0 '".into());
+}
+
+#[test]
+#[ignore = "needs coturn"]
+fn a_relay_that_refuses_is_named_with_its_reason() {
+    let relay = Relay::start(41, &["--user-quota", "1"]);
+    let meeting = meeting(40, &[]);
+    let with = |server| open(42, false, &Meeting { ice_servers: vec![server], ..meeting.clone() });
+    let expired = with(IceServer::expiring(&relay.login().url, SECRET, "bob", 1_000_000));
+    let [silent, untrusted] =
+        [format!("turn:{}", ip(43)), format!("turns:{}:443", relay.ip)].map(|it| with(login(&it)));
+    let twins = [(); 2].map(|()| with(relay.login()));
+    let mut race = Race::new(&[&twins[0], &twins[1]]);
+    race.until(|_| says(&expired, "may have expired"));
+    race.until(|_| says(&silent, "does not answer"));
+    race.until(|_| says(&untrusted, "certificate is not trusted"));
+    race.until(|_| twins.iter().any(|it| says(it, "quota")));
+    drop(race);
+    // The other gives its address back when it is dropped.
+    let refused = Vec::from_iter(twins.into_iter().filter(|it| says(it, "quota")));
+    Race::new(&[&refused[0], &silent]).until(|_| refused[0].troubles().is_empty());
+}
+
+#[test]
+#[ignore = "needs coturn"]
+fn a_second_call_from_one_address_gets_no_second_quota() {
+    let relay = Relay::start(91, &["--user-quota", "1"]);
+    // Both call the introducer from its own address.
+    let meeting = meeting(90, &[&relay]);
+    let [ann, bob] = [92, 93].map(|it| {
+        // So their logins expire in different seconds.
+        std::thread::sleep(Duration::from_secs(2));
+        open(it, false, &meeting)
+    });
+    Race::new(&[&ann, &bob]).until(|_| says(&ann, "quota") || says(&bob, "quota"));
+}
+
+#[test]
+#[ignore = "needs coturn"]
+fn a_new_login_does_not_cost_a_seat_its_relay() {
+    let relay = Relay::start(81, &[]);
+    let meeting = meeting(80, &[&relay]);
+    let [ann, bob, cy] = [82, 83, 84].map(|it| open(it, true, &meeting));
+    let mut race = Race::new(&[&ann, &bob]);
+    race.until_all_hear();
+    // The introducer gives out another when it is called again.
+    let mend = filter(format!("ip daddr {} reject with tcp reset", ip(80)));
+    ann.post(bob.key(), Vec::new());
+    race.until(|_| !ann.is_introduced());
+    mend();
+    race.until(|_| ann.is_introduced());
+    race.run(3);
+    assert_eq!(ann.troubles(), []);
+    drop(race);
+    Race::new(&[&ann, &cy]).until_all_hear();
+}
+
+#[test]
+#[ignore = "needs coturn"]
+fn a_relay_that_throttles_is_named_and_one_behind_a_lossy_line_is_not() {
+    let (mean, fair) = (Relay::start(51, &["--max-bps", "4000"]), Relay::start(52, &[]));
+    let meeting = meeting(50, &[]);
+    let [ann, bob] = [(53, &mean), (54, &fair)].map(|(number, relay)| {
+        open(number, true, &Meeting { ice_servers: vec![relay.login()], ..meeting.clone() })
+    });
+    let mut race = Race::new(&[&ann, &bob]);
+    race.until_all_hear();
+    let _ = cut(format!("ip saddr {} numgen random mod 10 < 4", ip(54)));
+    println!("named in {:?}", race.until(|_| says(&ann, "throttles")));
+    for _ in 0..20 {
+        race.run(1);
+        assert!(!says(&bob, "throttles"));
+    }
+}
+
+#[test]
+#[ignore = "needs coturn"]
+fn with_udp_blocked_a_seat_goes_by_tls_and_comes_back_from_an_outage() {
+    let relay = Relay::start(61, &[]);
+    let meeting = Meeting {
+        ice_servers: vec![login(&format!("turns:{}:443", relay.ip))],
+        certificate: Some(std::fs::read(relay.folder.path().join("der")).unwrap()),
+        ..meeting(60, &[&relay])
+    };
+    let block = |number| drop(cut(format!("ip saddr {} meta l4proto udp", ip(number))));
+    block(62);
+    let [ann, bob] = [62, 63].map(|it| open(it, false, &meeting));
+    let mut race = Race::new(&[&ann, &bob]);
+    println!("linked in {:?}", race.until_all_hear());
+    race.run(3);
+    sh(format!("[ $(ss -Htn state established dst {}:443 | wc -l) = 1 ]", relay.ip));
+    let _ = cut(format!("ip daddr {}", ip(60)));
+    let mend = cut(format!("ip daddr {} meta l4proto tcp", relay.ip));
+    race.run(8);
+    mend();
+    println!("back from an outage in {:?}", race.until_all_hear());
+    race.run(1);
+    block(63);
+    println!("blocked in mid race, and back in {:?}", race.until_all_hear());
+}
+
+#[test]
+#[ignore = "needs coturn"]
+fn ipv6_alone_meets_ipv4_alone_at_a_relay_and_without_one_is_told_why_not() {
+    let _relay = Relay::start(71, &["-L", "2001:db8::1"]);
+    let meeting = meeting(70, &[]);
+    let six = |ice_servers| {
+        let bind = "2001:db8::2".parse().ok();
+        Endpoint::open(fresh_key(), &Meeting { ice_servers, bind, ..meeting.clone() }).unwrap()
+    };
+    let (four, helped, alone) =
+        (open(72, false, &meeting), six(vec![login("turn:[2001:db8::1]")]), six(vec![]));
+    Race::new(&[&four, &helped]).until_all_hear();
+    let mut race = Race::new(&[&helped, &alone]);
+    race.until_all_hear();
+    assert_eq!(helped.path(&alone.key()), Some(Path::Direct));
+    drop(race);
+    Race::new(&[&four, &alone])
+        .until(|_| four.troubles() == [Trouble::NoPath(alone.key(), NoPath::Versions)]);
+}
