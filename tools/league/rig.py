@@ -273,7 +273,7 @@ def identity(paper):
 
 
 class Postgres:
-    """A server of its own."""
+    """A server of its own, as in .ci/league."""
 
     def __init__(self, rig, settings="", standby_of=None):
         self.port, self.settings, self.data = free_port(), settings, Path(tempfile.mkdtemp(prefix="league-pg-"))
