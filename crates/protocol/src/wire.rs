@@ -14,16 +14,8 @@ pub use crate::protocol::log::{Entry, Log, Vote};
 pub use crate::protocol::mark::{Cell, Deadlines, Mark, Stance, Term, Terms};
 pub use crate::protocol::message::Message;
 pub use crate::protocol::packet::{
-<<<<<<< HEAD
-    Header, Held, LONGEST_PART, Legacy, LinkKey, Need, Packet, Part, Parts, Redundancy, Relays,
-    Report, STAMP_US, Sheet, claimed_sender,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    Header, Held, LONGEST_PART, Legacy, LinkKey, Need, Packet, Part, Parts, Redundancy, Relays,
-    Report, STAMP_US, claimed_sender,
-=======
     Header, Held, LONGEST_PART, Legacy, LinkKey, Need, Packet, Part, Parts, Pledge, Redundancy,
-    Relays, Report, STAMP_US, claimed_sender,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    Relays, Report, STAMP_US, Sheet, claimed_sender,
 };
 pub use crate::protocol::presence::Presence;
 pub use crate::protocol::proof::Proof;

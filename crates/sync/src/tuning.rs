@@ -32,14 +32,7 @@ pub const CLOCK_LEAD: i32 = 60;
 /// The history runs at most this far ahead of the physics, since it keeps every frame between.
 /// After a long fetch it must reach the newest certificate, or no frame stands and the physics never starts.
 pub const MOST_UNPLAYED: i32 = MOST_AHEAD - CLOCK_LEAD;
-<<<<<<< HEAD
 /// Inputs further ahead of the decided frame are not stored. Both bounds grow by the time that a fetch takes.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub const MOST_UNPLAYED: i32 = 1024;
-/// Inputs further ahead of the decided frame are not stored.
-=======
-/// Inputs further ahead of the decided frame are not stored.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 pub const MOST_AHEAD: i32 = 60 * FRAMES_PER_SECOND;
 /// Settled frames keep their rolls this long, to search for forks and to see what a strike undoes.
 pub const ROLLS_KEPT: i32 = 150;
@@ -72,14 +65,8 @@ pub const USUAL_EXTRA_DELAY: i32 = 10;
 
 // Snapshots.
 
-<<<<<<< HEAD
-/// The biggest starting state. Seven home lines take minutes to bring it to a player who has dropped out.
-pub const MOST_STATE_BYTES: usize = 64 << 20;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 /// In bytes. A smaller one has come before the speed of a line could be measured.
 pub const BIG_SNAPSHOT: u32 = 128 * 1024;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 /// The most pieces asked of one peer and not yet received, and so the most that one is owed.
 pub const PIECES_IN_FLIGHT: usize = 120;
 /// How long a peer waits for more offers of a snapshot, and for the next piece of an outdated one.

@@ -95,7 +95,6 @@ pub trait Game {
     /// Appends the state to `out`. Equal states must give equal bytes: they are hashed and compared.
     fn save(&self, state: &Self::State, out: &mut Vec<u8>);
 
-<<<<<<< HEAD
     /// [`save`](Game::save), as it was under an earlier version of the `protocol`, for the replay of such a race.
     /// Only a game whose encoding has changed with the library's needs it.
     fn save_for(&self, _protocol: u32, state: &Self::State, out: &mut Vec<u8>) {
@@ -106,12 +105,7 @@ pub trait Game {
     /// the sounds of its frame. Only `check_determinism` asks, to see that no rollback changes it.
     fn save_effects(&self, _state: &Self::State, _out: &mut Vec<u8>) {}
 
-    /// The reverse of [`save`](Game::save). Only ever given bytes that a quorum has certified, or that this game saved.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    /// The reverse of [`save`](Game::save). Only ever given bytes that a quorum has certified, or that this game saved.
-=======
     /// The reverse of [`save`](Game::save). In a race it is only given bytes that a quorum has certified, or that this game saved.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     fn load(&self, bytes: &[u8]) -> Option<Self::State>;
 
     /// Names the values in a state, so that a desync is told in fields and not in bytes. No race calls it.

@@ -18,8 +18,6 @@ pub enum Obstacle {
     },
     /// These seats are out of touch, and the rest are no quorum.
     Absent(Seats),
-    /// A quorum is in touch, but its frames stand still, or its finish is not signed, for want of these seats.
-    Stuck(Seats),
     /// This process restarted or came late, and too few others are in touch to admit it.
     NotAdmitted,
     /// This seat was launched again, and the later process has it. This one ends, and the race goes on.
@@ -33,7 +31,8 @@ pub enum Obstacle {
     },
     /// A quorum is in touch, but has certified nothing for 13 s, or for 3 s more than a longer rejoin window.
     Undecided,
-    /// The same, for want of these seats as far as this peer can tell. It is no proof that they are at fault.
+    /// A quorum is in touch, but its frames stand still, or its finish is not signed, or it has certified nothing for
+    /// as long, for want of these seats as far as this peer can tell. It is no proof that they are at fault.
     Stuck(Seats),
 }
 
@@ -84,12 +83,7 @@ impl fmt::Display for Obstacle {
                 write!(f, "{setting} differs from that of").map(|()| seats)
             }
             Obstacle::Absent(seats) => write!(f, "no quorum without").map(|()| seats),
-<<<<<<< HEAD
             Obstacle::Stuck(seats) => write!(f, "the race is waiting for").map(|()| seats),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-            Obstacle::Stuck(seats) => write!(f, "the race can't go on without").map(|()| seats),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             Obstacle::Diverged { frame, seats } => {
                 write!(f, "the state at frame {frame} differs from that of").map(|()| seats)
             }

@@ -23,7 +23,7 @@ pub type Signature = Bytes<64>;
 pub type Life = Bytes<8>;
 
 /// The version of the protocol. It rises whenever anything that is sent or signed changes, or a rule of the roll.
-pub const PROTOCOL_VERSION: u32 = 6;
+pub const PROTOCOL_VERSION: u32 = 7;
 
 /// A player's Ed25519 secret key. It is never printed.
 #[derive(Clone)]

@@ -2,8 +2,8 @@
 
 use crate::{BadRanking, PROTOCOL_VERSION, Roster};
 
-/// The most that a game's [saved](crate::Game::save) state may take: 16 MiB. A player who rejoins has to fetch all of it.
-pub const MAX_STATE_BYTES: usize = 16 << 20;
+/// The most that a game's [saved](crate::Game::save) state may take: 64 MiB. A player who rejoins has to fetch all of it.
+pub const MAX_STATE_BYTES: usize = 64 << 20;
 
 /// Why a session could not be made.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -13,9 +13,9 @@ use crate::{Bytes, Hash, Life, Roster, Seat};
 pub struct GreetingKeys {
     me: Seat,
     outgoing: [u8; 32],
-    /// Those of versions 3 to 5. A peer of version 4 or 5 greets nobody until it is greeted, but its own datagrams show it.
+    /// Those of versions 3 to 6. A peer of version 4 or later greets nobody until it is greeted, but its own datagrams show it.
     incoming: [[u8; 32]; 2],
-    of_5: LinkKey,
+    since_5: [LinkKey; 2],
 }
 
 impl GreetingKeys {
@@ -26,8 +26,8 @@ impl GreetingKeys {
             blake3::derive_key("skidline/1 link", &encode(&(shared, race, from, to)))
         };
         let of_4 = blake3::derive_key("skidline link", &encode(&(4u32, shared, race, peer, me)));
-        let of_5 = LinkKey::of_version(5, shared, Bytes(race.0), (peer, me));
-        GreetingKeys { me, outgoing: derive(me, peer), incoming: [derive(peer, me), of_4], of_5 }
+        let since_5 = [5, 6].map(|it| LinkKey::of_version(it, shared, Bytes(race.0), (peer, me)));
+        GreetingKeys { me, outgoing: derive(me, peer), incoming: [derive(peer, me), of_4], since_5 }
     }
 
     /// The greeting of a peer of `version`, whose own setup this is.
@@ -48,7 +48,7 @@ impl GreetingKeys {
         // It takes as long whichever byte is wrong.
         let wrong = |key| tag(key, body).into_iter().zip(theirs).fold(0, |all, (a, b)| all | a ^ b);
         self.incoming.iter().any(|key| wrong(key) == 0) && !body.ends_with(&name(version).0)
-            || self.of_5.open(datagram, None).is_some()
+            || self.since_5.iter().any(|key| key.open(datagram, None).is_some())
     }
 }
 

@@ -165,11 +165,8 @@ impl Lineup {
             Ruling::Admit(request) if self.next_term(request.seat).is_some() => {
                 self.terms[request.seat].push(open(request.body.life));
             }
-            &Ruling::Strike(Strike { after, out, kept, .. }) => {
-                self.amendments.extend((kept > 0).then_some((after, Amendment::Keep(kept))));
-                self.amendments.push((after, Amendment::Strike(out)));
-                self.turn += 1;
-            }
+            &Ruling::BareStrike { after, out } => self.strike(Strike::bare(after, out)),
+            &Ruling::Strike(strike) => self.strike(strike),
             &Ruling::Resume { frame, terms } => {
                 self.amendments.push((frame, Amendment::Resume(terms)));
             }
@@ -209,5 +206,11 @@ impl Lineup {
             self.members.remove(seat);
             self.removals.push((frame, seat));
         }
+    }
+
+    fn strike(&mut self, Strike { after, out, kept, .. }: Strike) {
+        self.amendments.extend((kept > 0).then_some((after, Amendment::Keep(kept))));
+        self.amendments.push((after, Amendment::Strike(out)));
+        self.turn += 1;
     }
 }

@@ -178,8 +178,8 @@ impl Log {
         let (mut since, mut amended) = (None, None);
         for height in 0..self.height() {
             match self.ruling(height) {
-                Some(Ruling::Strike(it)) if it.out.contains(seat) => {
-                    (since, amended) = (Some(height + 1), Some(it.after + 1));
+                Some(ruling) if ruling.strike().is_some_and(|it| it.out.contains(seat)) => {
+                    (since, amended) = (Some(height + 1), ruling.strike().map(|it| it.after + 1));
                 }
                 Some(&Ruling::Resume { frame, terms }) if terms.of(seat).is_some() => {
                     (since, amended) = (None, Some(frame + 1));
@@ -216,6 +216,7 @@ impl Log {
         let Ballot::Precommit(ruling) = &entry.body.ballot else { return false };
         matches!(ruling, Ruling::Start { .. }) != self.started()
             && self.outcome().is_none()
+            && ruling.is_of_version(self.protocol)
             && self.is_quorum(entry, context)
     }
 

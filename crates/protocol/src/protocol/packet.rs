@@ -202,11 +202,6 @@ pub struct Report {
     pub terms: Terms,
 }
 
-<<<<<<< HEAD
-/// What has come of the sender's past, which others can't know.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-/// What a new process can't know, and takes over from the others.
-=======
 /// What the sender of a report has decided, and what it holds beyond that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pledge {
@@ -220,8 +215,7 @@ pub struct Pledge {
     pub is_stopped: bool,
 }
 
-/// What a new process can't know, and takes over from the others.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+/// What has come of the sender's past, which others can't know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Legacy {
     /// How many seconds more than in a calm race some peer may have waited for progress.

@@ -28,8 +28,9 @@ pub enum Ruling {
     Start { lives: PerSeat<Option<Life>>, setup: Hash, teams: Vec<u8> },
     /// Gives the life that asked the seat's next term. It votes from here on, and may be vouched for.
     Admit(Signed<JoinRequest>),
-    /// It ends the turn.
-    Strike(Strike),
+    /// The strike of versions 5 and 6, which kept no frame. No later race has one.
+    #[serde(rename = "strike")]
+    BareStrike { after: Frame, out: Seats },
     /// Names who goes on after `frame`, at which fewer than a quorum were left active.
     Resume { frame: Frame, terms: Terms },
     /// Copies what the roll has decided up to `frame`. That makes it final, and lets a result prove it.
@@ -38,20 +39,38 @@ pub enum Ruling {
     Record { frame: Frame, decisions: Vec<Decision>, finishers: Vec<Finisher> },
     /// The last ruling.
     End(Outcome, Tally),
+    /// It ends the turn.
+    #[serde(rename = "strike_out")]
+    Strike(Strike),
 }
 
 impl Ruling {
+    /// The strike that it is, in any version.
+    pub fn strike(&self) -> Option<Strike> {
+        match *self {
+            Ruling::BareStrike { after, out } => Some(Strike::bare(after, out)),
+            Ruling::Strike(strike) => Some(strike),
+            _ => None,
+        }
+    }
+
+    /// Whether a race of this version of the `protocol` has rulings of its kind.
+    pub fn is_of_version(&self, protocol: u32) -> bool {
+        match self {
+            Ruling::BareStrike { .. } => protocol <= 6,
+            Ruling::Strike(_) => protocol > 6,
+            _ => true,
+        }
+    }
+
     /// Whether it voids all complaints and halts.
     pub fn ends_turn(&self) -> bool {
-        matches!(self, Ruling::Strike(_) | Ruling::End(..))
+        self.strike().is_some() || matches!(self, Ruling::End(..))
     }
 
     /// The last frame that it leaves as it was, if anyone may have decided others.
     pub fn undoes_after(&self) -> Option<Frame> {
-        match *self {
-            Ruling::Strike(it) if !it.out.is_empty() || it.kept > 0 => Some(it.halted()),
-            _ => None,
-        }
+        self.strike().filter(|it| !it.out.is_empty() || it.kept > 0).map(|it| it.halted())
     }
 
     /// Whether it is longer than any that an honest peer would vote for.

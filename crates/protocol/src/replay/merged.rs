@@ -104,8 +104,8 @@ impl<'a> MergedCells<'a> {
         rules: Rules,
         last: Option<Frame>,
     ) -> Result<Played, InvalidReplay> {
-        let (mut roll, mut inputs) = (Roll::new(seats, self.lineup.starters()), Vec::new());
-        let mut decisions = Vec::new();
+        let mut roll = Roll::new(seats, self.lineup.starters()).under(rules);
+        let (mut inputs, mut decisions) = (Vec::new(), Vec::new());
         'frames: while last.is_none_or(|last| roll.frame() < last) {
             let frame = roll.frame() + 1;
             amendments_after(roll.frame(), self).for_each(|it| roll.amend(it, &mut decisions));

@@ -1,10 +1,4 @@
-<<<<<<< HEAD
 //! Running a race again with no result, from the files of a player whose race ended without one.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-//! Running a race again with no result, from the files of a player who was removed before the end.
-=======
-//! Running a race again with no result, as from the files of a player who was removed before the end.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 use super::check::{changes, conditions};
 use super::merged::MergedCells;
@@ -40,7 +34,6 @@ impl Rulings {
         Rulings { log: log.entries().into() }
     }
 
-<<<<<<< HEAD
     /// How many there are.
     pub fn height(&self) -> usize {
         self.log.len()
@@ -50,36 +43,12 @@ impl Rulings {
     ///
     /// The first file is that of the player who saved these rulings. The others go no further than it, or than the last
     /// frame that these name, since what came later may need a later ruling.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    /// Verifies them and every input in `files`, and runs the race as [`Replayed::check`](crate::Replayed::check) does.
-=======
-    /// How many there are. Of two lists of one race, the longer has all of the other.
-    pub fn len(&self) -> usize {
-        self.log.len()
-    }
-
-    /// Whether the race has yet to start.
-    pub fn is_empty(&self) -> bool {
-        self.log.is_empty()
-    }
-
-    /// Verifies them and every input in `files`, and runs the race as [`Replayed::check`](crate::Replayed::check) does.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     pub fn run<G: Game>(
         &self,
         roster: &Roster,
         files: &[Replay],
         make_game: impl FnOnce(&str) -> Option<G>,
     ) -> Result<Unfinished, InvalidReplay> {
-<<<<<<< HEAD
-        // They name no version, but their signatures are good only in that of their replay.
-        let header = files.iter().find_map(|it| it.live.headers.first());
-        let protocol = header.map(|it| it.conditions.protocol).or(roster.protocol());
-        let is_live = |&it: &u32| Reader::of(Some(it)) == Ok(Reader::Live(it));
-        let protocol = protocol.filter(is_live).unwrap_or(PROTOCOL_VERSION);
-        OtherProtocol::check(protocol, roster).map_err(InvalidResult::from)?;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
         Ok(self.run_with(roster, files, make_game, |_, _, _| ())?.1)
     }
 
@@ -91,7 +60,12 @@ impl Rulings {
         make_game: impl FnOnce(&str) -> Option<G>,
         mut each: impl FnMut(&G, Frame, &G::State),
     ) -> Result<(G, Unfinished), InvalidReplay> {
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        // They name no version, but their signatures are good only in that of their replay.
+        let header = files.iter().find_map(|it| it.live.headers.first());
+        let protocol = header.map(|it| it.conditions.protocol).or(roster.protocol());
+        let is_live = |&it: &u32| Reader::of(Some(it)) == Ok(Reader::Live(it));
+        let protocol = protocol.filter(is_live).unwrap_or(PROTOCOL_VERSION);
+        OtherProtocol::check(protocol, roster).map_err(InvalidResult::from)?;
         let (log, context) =
             Log::follow(protocol, &self.log, roster).map_err(InvalidResult::UnprovedRuling)?;
         let conditions = conditions(files, &log)?;

@@ -2,14 +2,8 @@
 
 use std::time::Duration;
 
-<<<<<<< HEAD
-use super::Facts;
 use super::leaving::is_deserted;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use super::Facts;
-=======
 use super::{Facts, obstacles};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use crate::{Abandonment, Account, Ending, Frame};
 
 /// The record that is due: when the race ends for want of a quorum, or as soon as its player has left

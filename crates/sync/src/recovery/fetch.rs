@@ -174,11 +174,15 @@ impl Fetch {
         if !self.place(id, bytes) {
             return self.windows[from] = 0;
         }
+        let mut widest = self.windows[from].saturating_sub(1).max(USUAL_WINDOW);
         if let Some(request) = self.missing.remove(&id).flatten().filter(|it| it.of == from) {
             self.answered[from] = self.answered[from].max(request.at);
+            if now - request.at < request.patience * 2 / 3 {
+                widest = PIECES_IN_FLIGHT;
+            }
         }
         if self.windows[from] > 0 {
-            self.windows[from] = (self.windows[from] + 1).min(PIECES_IN_FLIGHT);
+            self.windows[from] = (self.windows[from] + 1).min(widest);
         }
         (self.delivered_at[from], self.failures[from]) = (Some(now), 0);
     }
@@ -193,23 +197,7 @@ impl Fetch {
         let genuine = Hash::of(bytes).0 == expected;
         match self.levels[level].chunks_mut(PIECE).nth(index) {
             Some(place) if genuine && place.len() == bytes.len() => place.copy_from_slice(bytes),
-<<<<<<< HEAD
             _ => return false,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            _ => return self.windows[from] = 0,
-        }
-        if let Some(request) = self.missing.remove(&id).flatten().filter(|it| it.of == from) {
-            self.answered[from] = self.answered[from].max(request.at);
-=======
-            _ => return self.windows[from] = 0,
-        }
-        let mut widest = self.windows[from].saturating_sub(1).max(USUAL_WINDOW);
-        if let Some(request) = self.missing.remove(&id).flatten().filter(|it| it.of == from) {
-            self.answered[from] = self.answered[from].max(request.at);
-            if now - request.at < request.patience * 2 / 3 {
-                widest = PIECES_IN_FLIGHT;
-            }
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
         let similar = self.similar.clone();
         if let Some(level) = id.level.checked_sub(1) {
@@ -223,19 +211,7 @@ impl Fetch {
                 }
             }
         }
-<<<<<<< HEAD
         true
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        if self.windows[from] > 0 {
-            self.windows[from] = (self.windows[from] + 1).min(PIECES_IN_FLIGHT);
-        }
-        (self.delivered_at[from], self.failures[from]) = (Some(now), 0);
-=======
-        if self.windows[from] > 0 {
-            self.windows[from] = (self.windows[from] + 1).min(widest);
-        }
-        (self.delivered_at[from], self.failures[from]) = (Some(now), 0);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     pub fn is_complete(&self) -> bool {

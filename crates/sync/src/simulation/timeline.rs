@@ -47,11 +47,8 @@ pub struct Timeline<G: Game> {
     /// States to copy into, since a big game's are costly to allocate.
     spare: Vec<G::State>,
     rollbacks: (u64, u64),
-<<<<<<< HEAD
     /// The head from before a load that took it back, only to be drawn.
     still: Option<(Frame, G::State)>,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
     camera: Camera,
     effects: Effects,
     undone: Option<Undone<G::State>>,
@@ -65,7 +62,6 @@ struct Undone<State> {
     was: State,
     /// Its new state, if that is no longer in the timeline.
     is: Option<State>,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 impl<G: Game> Timeline<G> {
@@ -80,15 +76,11 @@ impl<G: Game> Timeline<G> {
             guesses: VecDeque::new(),
             spare: Vec::new(),
             rollbacks: (0, 0),
-<<<<<<< HEAD
             still: None,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
             camera: Camera::default(),
             effects: Effects::new(),
             undone: None,
             has_changed: false,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
     }
 
@@ -119,15 +111,14 @@ impl<G: Game> Timeline<G> {
         guessed.rev().chain([&self.state]).nth(1).unwrap_or(&self.previous)
     }
 
-<<<<<<< HEAD
     /// The frame to draw, its state, and the state before. They stand still while frames that were shown are played again.
     pub fn picture(&self) -> (Frame, &G::State, &G::State) {
         match &self.still {
             Some((frame, state)) if *frame > self.head() && !self.over => (*frame, state, state),
             _ => (self.head(), self.head_state(), self.previous_state()),
         }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+    }
+
     pub fn effects(&self) -> &[Effect] {
         self.effects.news()
     }
@@ -168,7 +159,6 @@ impl<G: Game> Timeline<G> {
     /// Shows the camera the settled state.
     pub fn film(&mut self, game: &G) {
         self.camera.handle_state(game, self.settled, &self.state);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     /// Gives up everything for a certified state.

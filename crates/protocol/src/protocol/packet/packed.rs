@@ -126,14 +126,6 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
     coder.unless(usual, it, |coder, it| {
         Some(Report {
             need: coder.one_of(&needs, it.need)?,
-<<<<<<< HEAD
-            legacy: legacy(coder, it.legacy)?,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            legacy: Legacy {
-                waited: coder.unless(0, it.legacy.waited, |coder, waited| coder.bits(8, waited))?,
-                is_partial: coder.bits(1, u8::from(it.legacy.is_partial))? == 1,
-            },
-=======
             pledge: Pledge {
                 acknowledged: coder.unless(None, it.pledge.acknowledged, |coder, held| {
                     let mut held = held.unwrap_or_default();
@@ -145,11 +137,7 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
                 is_stopped: coder.bits(1, u8::from(it.pledge.is_stopped))? == 1,
                 ..usual.pledge
             },
-            legacy: Legacy {
-                waited: coder.unless(0, it.legacy.waited, |coder, waited| coder.bits(8, waited))?,
-                is_partial: coder.bits(1, u8::from(it.legacy.is_partial))? == 1,
-            },
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+            legacy: legacy(coder, it.legacy)?,
             relays: Relays {
                 needed: coder.unless(Seats::NONE, it.relays.needed, seats)?,
                 standby: coder.unless(Seats::NONE, it.relays.standby, seats)?,
@@ -162,7 +150,6 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
     })
 }
 
-<<<<<<< HEAD
 fn legacy(coder: &mut impl Coder, it: Legacy) -> Option<Legacy> {
     let [waited, spent] =
         coder.unless([0; 2], [it.waited, it.spent], |coder, [waited, spent]| {
@@ -171,12 +158,7 @@ fn legacy(coder: &mut impl Coder, it: Legacy) -> Option<Legacy> {
     Some(Legacy { waited, spent, is_partial: coder.bits(1, u8::from(it.is_partial))? == 1 })
 }
 
-fn sequel(coder: &mut impl Coder, it: &Sequel) -> Option<Sequel> {
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-fn sequel(coder: &mut impl Coder, it: &Sequel) -> Option<Sequel> {
-=======
 fn sequel(coder: &mut impl Coder, it: &Sequel, held: Option<&Held>) -> Option<Sequel> {
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let frames = coder.unless(MIN_RUN as u8, it.frames, |coder, it| coder.number(5, it))?;
     let unknown = coder.number(3, it.unknown)?;
     Some(Sequel { rest: claim(coder, &it.rest, unknown.min(frames), held)?, frames, unknown })
