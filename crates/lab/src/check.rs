@@ -3,12 +3,8 @@
 mod abandonment;
 mod certificates;
 mod ending;
-<<<<<<< HEAD
-mod hangs;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 mod full_line;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+mod hangs;
 mod inputs;
 mod leavers;
 mod pace;
@@ -152,18 +148,6 @@ impl Verdict {
             match promise {
                 Promise::State => state::check(race, found),
                 Promise::Rollback => rollback::check(race, found),
-<<<<<<< HEAD
-                Promise::Inputs => inputs::check(race, found),
-                Promise::Rejoin => rejoin::check(race, found),
-                Promise::Result => {
-                    result::check(race, found);
-                    leavers::check(race, found);
-                }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-                Promise::Inputs => inputs::check(race, found),
-                Promise::Rejoin => rejoin::check(race, found),
-                Promise::Result => result::check(race, found),
-=======
                 Promise::Inputs => {
                     inputs::check(race, found);
                     full_line::check(race, found);
@@ -172,8 +156,10 @@ impl Verdict {
                     rejoin::check(race, found);
                     returns::check(race, found);
                 }
-                Promise::Result => result::check(race, found),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+                Promise::Result => {
+                    result::check(race, found);
+                    leavers::check(race, found);
+                }
                 Promise::Ending => {
                     ending::check(race, found);
                     abandonment::check(race, found);

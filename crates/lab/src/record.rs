@@ -150,7 +150,7 @@ impl Record {
     /// Reads one race's folder, where only the roster must be, or else its players' data folders.
     pub fn read(folder: &Path) -> Result<Record, BadFile> {
         let roster_path = folder.join(ROSTER_FILE);
-        if !roster_path.exists()
+        if !is_there(&roster_path).map_err(|error| BadFile::new(&roster_path, error))?
             && let Some(record) = players::read(&players::data_folders(folder))?
         {
             return Ok(record);
@@ -159,23 +159,9 @@ impl Record {
             .ok_or_else(|| BadFile::new(&roster_path, "no such file"))?;
         let scenario = read_text(&folder.join(SCENARIO_FILE), Ok::<_, Infallible>)?;
         let mut record = Record::new(roster, scenario);
-<<<<<<< HEAD
         record.played = read_file(&folder.join(PLAYED_FILE), Ok::<_, Infallible>)?.is_some();
-        record.faults = read_file(&folder.join(FAULTS_FILE), parse_lines)?.unwrap_or_default();
-        record.outages = read_file(&folder.join(OUTAGES_FILE), parse_lines)?.unwrap_or_default();
-        let unread_result = |text: &str| RaceResult::from_json(text).err()?.unreadable();
-        let unread_record = |text: &str| Abandonment::from_json(text).err()?.unreadable();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        record.played = folder.join(PLAYED_FILE).exists();
-        record.faults = read_file(&folder.join(FAULTS_FILE), parse_lines)?.unwrap_or_default();
-        record.outages = read_file(&folder.join(OUTAGES_FILE), parse_lines)?.unwrap_or_default();
-        let unread_result = |text: &str| RaceResult::from_json(text).err()?.unreadable();
-        let unread_record = |text: &str| Abandonment::from_json(text).err()?.unreadable();
-=======
-        record.played = folder.join(PLAYED_FILE).exists();
         record.faults = read_text(&folder.join(FAULTS_FILE), parse_lines)?.unwrap_or_default();
         record.outages = read_text(&folder.join(OUTAGES_FILE), parse_lines)?.unwrap_or_default();
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         let (mut abandonments, mut replays) = (PerSeat::default(), PerSeat::default());
         for seat in record.roster.seats() {
             abandonments[seat] = read_abandonment(&folder.join(abandonment_file(seat)))?;

@@ -5,17 +5,11 @@ mod read;
 mod tests;
 
 pub use skidline_trace::{
-    End, Inputs, Outcome, Ruling, Settings, WakeLate, Writer, open_to_append,
+    End, Inputs, Outcome, Ruling, Settings, WakeLate, Writer, open_if_a_trace, open_to_append,
 };
 
 use crate::scenario::Lie;
 pub use read::{BadLine, parse};
-<<<<<<< HEAD
-pub use write::{Writer, open_if_a_trace, open_to_append};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub use write::{Writer, open_to_append};
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 pub type Line = skidline_trace::Line<Lie>;
 pub type Entry = skidline_trace::Entry<Lie>;

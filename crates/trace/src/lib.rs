@@ -8,4 +8,4 @@ mod write;
 pub use line::{End, Entry, Inputs, Line, Outcome, Ruling, Settings, WakeLate};
 pub use tracer::{Refresh, Tracer};
 pub use witness::Witness;
-pub use write::{Writer, open_to_append};
+pub use write::{Writer, open_if_a_trace, open_to_append};

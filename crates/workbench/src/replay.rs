@@ -6,13 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_folders};
-<<<<<<< HEAD
-use skidline_net::{DataFolder, FileError, RosterFile, is_there, read_text};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_net::{DataFolder, FileError, RosterFile, read_text};
-=======
-use skidline_net::{DataFolder, FileError, RosterFile, parse_replay, paths_in, read_text};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+use skidline_net::{DataFolder, FileError, RosterFile, is_there, parse_replay, paths_in, read_text};
 use skidline_sync::{
     Change, Frame, InvalidReplay, Outcome, RaceResult, Recording, Replay, Replayed, Roster, Rulings,
 };
@@ -105,7 +99,6 @@ pub fn replay<G: Playable>(
     Ok(ExitCode::SUCCESS)
 }
 
-<<<<<<< HEAD
 /// The rulings that each replay's writer has saved, if any. A rival's replay may have been copied into the folder.
 fn rulings_beside(paths: &[PathBuf]) -> Result<Vec<(usize, Rulings)>> {
     let mut found = Vec::new();
@@ -124,11 +117,6 @@ fn rulings_beside(paths: &[PathBuf]) -> Result<Vec<(usize, Rulings)>> {
 }
 
 /// For the folders of players whose race ended with no result. It goes by the one who saw most.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-/// For the folder of a player who was removed.
-=======
-/// For the folder of a player who was removed, left, or lost the quorum.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 fn without_a_result<G: Playable>(
     rulings: &[(usize, Rulings)],
     roster: &Roster,
@@ -215,7 +203,6 @@ fn files_ending(folder: &Path, suffix: &str) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-<<<<<<< HEAD
 /// The first roster and result that stand before the inputs of a file, as in one that the page has saved.
 #[derive(Default)]
 struct Within {
@@ -232,14 +219,5 @@ fn read_replay(path: &Path, within: &mut Within) -> Result<Replay> {
     };
     *within =
         Within { roster: within.roster.take().or(roster), result: within.result.take().or(result) };
-    Ok(Replay::parse(inputs).map_err(FileError::about("replay", path))?)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-fn read_replay(path: &Path) -> Result<Replay> {
-    let bytes = fs::read(path).map_err(FileError::about("replay", path))?;
-    Ok(Replay::parse(&bytes).map_err(FileError::about("replay", path))?)
-=======
-fn read_replay(path: &Path) -> Result<Replay> {
-    let bytes = fs::read(path).map_err(FileError::about("replay", path))?;
-    Ok(parse_replay(&bytes).map_err(FileError::about("replay", path))?)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    Ok(parse_replay(inputs).map_err(FileError::about("replay", path))?)
 }

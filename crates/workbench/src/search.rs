@@ -14,13 +14,7 @@ use skidline_lab::check::Verdict;
 use skidline_lab::plan::Plan;
 use skidline_lab::record::{BadFile, race_name};
 use skidline_lab::report::Report;
-<<<<<<< HEAD
-use skidline_lab::search::{plan_among, shrink, wide_plan};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_lab::search::{plan_among, shrink};
-=======
-use skidline_lab::search::{plan_among, responsive, shrink};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+use skidline_lab::search::{plan_among, responsive, shrink, wide_plan};
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{RunError, run_many, run_one};
 use skidline_lab::trace::Outcome;
@@ -43,18 +37,14 @@ pub struct SearchArgs {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=skidline_sync::MAX_SEATS as i64))]
     #[arg(conflicts_with = "bases")]
     seats: Option<u8>,
-<<<<<<< HEAD
     /// Draws other races: of 2 to 12 seats, with sticks, busy buttons, more leaves and hung games, and lies of one word.
     #[arg(long)]
     wide: bool,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
     /// Gives every race the input delay and rollback of `Config::responsive`: 0 and 8 frames.
     // It looks for faults that only deep rollbacks have. It is off since that is not the default `Config`. Turn it on
     // for a game that uses the preset. See `journal/responsive.md`.
     #[arg(long, conflicts_with = "adversary")]
     responsive: bool,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     /// The folder to leave the scenario of each failure in, instead of printing it.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -75,18 +65,11 @@ pub struct SearchArgs {
 
 pub fn search<G: Playable>(args: SearchArgs) -> Result<ExitCode> {
     let (races, out) = (args.races.get(), args.out.as_deref());
-<<<<<<< HEAD
     let draw = if args.wide { wide_plan } else { plan_among };
-    let plan_of = |race| draw(args.seats.map(usize::from), Seed(args.seed), race).playing::<G>();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let plan_of =
-        |race| plan_among(args.seats.map(usize::from), Seed(args.seed), race).playing::<G>();
-=======
     let plan_of = |race| {
-        let plan = plan_among(args.seats.map(usize::from), Seed(args.seed), race);
+        let plan = draw(args.seats.map(usize::from), Seed(args.seed), race);
         if args.responsive { responsive(plan) } else { plan }.playing::<G>()
     };
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     if let Some(out) = out {
         fs::create_dir_all(out).map_err(|error| BadFile::new(out, error))?;
         if args.draw_only {

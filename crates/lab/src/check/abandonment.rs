@@ -4,15 +4,7 @@ use skidline_sync::{Abandoned, Certified, Change, Frame, Seat, Seats};
 
 use super::{Found, ending};
 use crate::evidence::{Evidence, Life, SECOND, Us, quorum, us};
-<<<<<<< HEAD
 use crate::scenario::{FaultKind, Rule};
-use crate::trace::Entry;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::scenario::FaultKind;
-use crate::trace::Entry;
-=======
-use crate::scenario::FaultKind;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use crate::trace::Outcome::{Left, NoQuorum};
 use crate::trace::{Entry, Line};
 

@@ -20,18 +20,11 @@ use crate::scenario::Fault;
 const BEFORE: i32 = 54;
 /// The frames of padding after the fork, for a long attack of six terms or more, and for a short one.
 const AFTER: (i32, i32) = (1800, 900);
-<<<<<<< HEAD
 /// In a gang: how long it goes on deceiving enough seats to be timed out, how long it then stops so that its window
 /// begins afresh, and how long a deceit takes to reach them.
 const DARING: Duration = Duration::from_secs(3);
 const BREATHER: Duration = Duration::from_millis(600);
 const REACHING: Duration = Duration::from_millis(200);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-/// While its friends are out too, those that it deceives are enough to run its window. So it pads for no longer than this.
-/// On the lines that it has filled, its return takes up to 4 s.
-const LONGEST_IN_A_GANG: Duration = Duration::from_secs(6);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// `pad_terms`: so many spare terms, filled around one frame.
 pub(super) struct Pad {
@@ -109,18 +102,10 @@ impl Cheat for Pad {
             Part::Inputs(claim) if claim.seat() == me => claim.term() > terms,
             _ => is_back || claims::stream_of(part) != Some(me),
         });
-<<<<<<< HEAD
         // Those who think that it has ended don't vouch for a padded term. Too few do to time it out, or not for long enough.
         let holds_back = turn.gang.len() > 1 && self.dare.is_none_or(|it| turn.now < it.1);
         let count = turn.forger.log.quorum().saturating_sub(1 + usize::from(holds_back));
         let mut deceived = turn.outsiders().iter().take(count);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        // Those who think that it has ended don't vouch for a padded term. Too few do to time it out.
-        let mut deceived = turn.outsiders().iter().take(turn.forger.log.quorum() - 1);
-=======
-        // Those who think that it has ended don't vouch for a padded term. Too few do to time it out, if it lies alone.
-        let mut deceived = turn.outsiders().iter().take(turn.forger.log.quorum() - 1);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         // That must have reached them before the first padding does.
         let has_term = turn.forger.log.lineup().latest(me).is_some_and(|it| it > 0);
         let is_padding = (has_term || turn.forger.is_suspended()) && !is_back;
@@ -148,8 +133,7 @@ impl Cheat for Pad {
             self.fill(term, turn);
         }
         // It must be back in time, however little it has padded, and is given no term while its stream flows.
-        let is_late = forger.held[turn.outsiders().iter().next().unwrap_or(me)] > self.at - 180
-            || turn.gang.len() > 1 && turn.on_for > Some(LONGEST_IN_A_GANG);
+        let is_late = forger.held[turn.outsiders().iter().next().unwrap_or(me)] > self.at - 180;
         // Terms that it has no time to pad would only use up its window.
         if is_late && self.stock.first().is_some_and(|it| it.term() == term) {
             self.terms = term;

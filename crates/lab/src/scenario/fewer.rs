@@ -14,7 +14,6 @@ impl Scenario {
         kept.shuffle(&mut seed.dice("among", 0));
         kept.truncate(players);
         kept.sort();
-<<<<<<< HEAD
         self.recast(&kept)
     }
 
@@ -22,36 +21,25 @@ impl Scenario {
     pub fn recast(mut self, cast: &[Seat]) -> Scenario {
         let new = |old: Seat| Seats::first(cast.len()).filter(|it| cast[it.index()] == old);
         let all_new = |seats: Seats| seats.iter().flat_map(new).collect::<Seats>();
-        self.players = cast.len();
-        self.network.region = cast.iter().map(|seat| self.network.region[seat.index()]).collect();
-        let tables =
-            self.seats.iter().flat_map(|it| new(it.seat).iter().map(move |seat| (it, seat)));
-        self.seats = tables.map(|(it, seat)| SeatSpec { seat, ..it.clone() }).collect();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let new = |seat: Seat| Seat::new(kept.iter().position(|&it| it == seat)?);
-        let all_new = |seats: Seats| seats.iter().filter_map(new).collect::<Seats>();
-        self.players = kept.len();
-        self.network.region = kept.iter().map(|seat| self.network.region[seat.index()]).collect();
-        self.seats.retain_mut(|spec| new(spec.seat).map(|seat| spec.seat = seat).is_some());
-=======
-        let new = |seat: Seat| Seat::new(kept.iter().position(|&it| it == seat)?);
-        let all_new = |seats: Seats| seats.iter().filter_map(new).collect::<Seats>();
-        // The first that is left on a shared line takes it over.
-        let whole = self.clone();
-        for spec in self.seats.iter_mut().filter(|it| it.line_of.is_some()) {
-            let line = whole.line(spec.seat);
-            let owner = new(line.seat).or(whole.sharers(spec.seat).iter().find_map(new));
-            spec.line_of = owner.filter(|_| owner != new(spec.seat));
+        // The first that is left on a shared line takes it over. Second copies share a line of their own, and so on.
+        let table = |old: &SeatSpec, copy: usize, seat: Seat| {
+            let mut spec = SeatSpec { seat, ..old.clone() };
+            let line = self.line(old.seat);
+            let mut sharers = std::iter::once(line.seat).chain(self.sharers(old.seat));
+            spec.line_of = sharers.find_map(|it| new(it).iter().nth(copy)).filter(|&it| it != seat);
             if spec.line_of.is_none() {
                 (spec.uplink_kbit, spec.downlink_kbit) = (line.uplink_kbit, line.downlink_kbit);
                 (spec.uplink_trace, spec.downlink_trace) = (line.uplink_trace, line.downlink_trace);
                 spec.queue_ms = line.queue_ms;
             }
-        }
-        self.players = kept.len();
-        self.network.region = kept.iter().map(|seat| self.network.region[seat.index()]).collect();
-        self.seats.retain_mut(|spec| new(spec.seat).map(|seat| spec.seat = seat).is_some());
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+            spec
+        };
+        let tables = self.seats.iter().flat_map(|old| {
+            new(old.seat).iter().enumerate().map(move |(copy, seat)| table(old, copy, seat))
+        });
+        self.seats = tables.collect();
+        self.players = cast.len();
+        self.network.region = cast.iter().map(|seat| self.network.region[seat.index()]).collect();
         self.faults.retain_mut(|fault| {
             fault.seats = all_new(fault.seats);
             fault.others = fault.others.take().map(|it| it.into_iter().flat_map(new).collect());
