@@ -1,9 +1,9 @@
-//! Those of the README. Each test demands what a player would want, and is expected to fail.
+//! Those of `docs/known-issues.md`. Each test demands what a player would want, and is expected to fail.
 //! Once it passes, move its races to the table and take the issue off that list.
 //!
 //! A race belongs here only if it fails on most seeds, or any change of timing would flip its test. `SEEDS=N` counts them.
 
-use skidline_lab::figures::Figure::{self, LagMedianFrames, SkipPercent, StallPercent};
+use skidline_lab::figures::Figure::{LagMedianFrames, SkipPercent, StallPercent};
 
 use crate::demand::Demand::{self, *};
 use crate::race::Reproducer;
@@ -88,7 +88,7 @@ known! {
     games_are_told_of_rulings_while_one_that_gave_up_is_missing, "known issue X7":
         "return-behind-a-lost-seat" => RuledOn(1);
     a_window_runs_while_the_race_stands_still, "known issue X8":
-        "away-while-restarts-stop-the-finish" => Checked,
+        "away-while-restarts-stop-the-finish" => Removes(6),
         "window-stops-in-a-standstill" => Removes(7);
     a_player_who_quits_in_a_freeze_at_the_line_is_last, "known issue X12":
         "quit-in-a-freeze" => Last(0);
@@ -102,19 +102,11 @@ known! {
         "flood-fills-a-downlink" => Races(0, 75);
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
         "new-process-hears-too-few" => ResultFor(&[1]),
-<<<<<<< HEAD
-        "one-of-three-stops-as-another-is-let-in" => NotFlagged(IS_NOT_REMOVED);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        "one-of-three-stops-as-another-is-let-in" => Checked;
-    a_race_that_a_quorum_cannot_move_names_who_holds_it_up, "known issue R48":
-        "restart-beside-a-liar-of-four" => ToldWho(0);
-=======
         "one-of-four-stops-as-another-is-let-in" => ResultFor(&[1]),
         "a-cut-as-three-are-let-in" => ResultFor(&[0]),
-        "one-of-three-stops-as-another-is-let-in" => Checked;
+        "one-of-three-stops-as-another-is-let-in" => NotFlagged(IS_NOT_REMOVED);
     a_new_process_can_let_in_another_that_it_does_not_hear, "known issue R22":
         "a-restart-loses-its-second-link" => ResultFor(&[0]);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     the_leave_of_the_only_go_between_costs_no_result, "known issue D83":
         "the-only-go-between-leaves" => ResultFor(&[1, 4]);
     a_leave_beside_three_liars_costs_no_result, "known issue R3":
@@ -122,7 +114,7 @@ known! {
     a_quit_while_out_and_a_death_at_the_finish_cost_three_no_result, "known issue R3":
         "quits-while-out-and-a-crash-at-the-finish" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
-<<<<<<< HEAD
+        "a-clock-jump-and-a-long-window" => ResultFor(&[0]),
         "a-death-and-three-clocks-that-jump" => NotFlagged(IS_NOT_REMOVED);
     a_hung_game_and_a_restart_cost_four_no_result, "known issue R842":
         "a-hang-and-a-restart" => NotFlagged(IS_NOT_REMOVED);
@@ -134,40 +126,16 @@ known! {
         "a-hung-game-and-a-rivals-hitch" => Removes(2);
     a_hung_game_is_last_though_its_line_is_cut_for_a_little_at_the_finish, "known issue R1005":
         "a-hung-game-and-a-short-cut-at-the-line" => Removes(2);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        "a-death-and-three-clocks-that-jump" => Checked;
-=======
-        "a-clock-jump-and-a-long-window" => ResultFor(&[0]),
-        "a-death-and-three-clocks-that-jump" => Checked;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     a_restart_beside_a_liar_of_four_costs_no_result, "known issue R22":
         "restart-beside-a-liar-of-four" => ResultFor(&[0]);
     a_liar_whose_word_a_new_process_cannot_match_costs_no_result, "known issue R22":
         "a-restart-beside-a-last-gasp" => ResultFor(&[1]),
         "two-restarts-in-turn-beside-a-black-hole" => ResultFor(&[3]);
-<<<<<<< HEAD
     a_far_seat_that_stalls_every_four_seconds_races_half_of_the_time, "known issue R642":
         "a-stall-every-four-seconds" => Races(3, 50);
     #[ignore = "takes many seconds"]
     a_deaf_seat_among_twelve_with_sticks_gives_nobody_a_longer_delay, "known issue R643":
         "twelve-sticks-and-a-deaf-seat" => NotFlagged(TAKES_A_DELAY);
-    no_seat_is_too_far_to_pass_its_probation, "known issue R7":
-        "probation-on-a-far-clumpy-line" => NotFlagged(STAYS_OUT);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    a_seat_on_a_narrow_line_is_back_in_five_seconds_however_rare_checkpoints_are, "known issue R7":
-        "slow-catch-up-on-a-narrow-line" => Checked;
-    a_seat_at_180_ms_that_is_put_out_gets_back_in, "known issue R7":
-        "put-out-once-at-180-ms" => Checked;
-    no_seat_is_too_far_to_pass_its_probation, "known issue R7":
-        "probation-on-a-far-clumpy-line" => Checked;
-    a_seat_that_rejoins_beside_liars_loses_no_input, "known issue R8":
-        "rejoins-beside-half-snapshots" => Checked;
-=======
-    a_seat_on_a_narrow_line_is_back_in_five_seconds_however_rare_checkpoints_are, "known issue R7":
-        "slow-catch-up-on-a-narrow-line" => Checked;
-    a_seat_that_rejoins_beside_liars_loses_no_input, "known issue R8":
-        "rejoins-beside-half-snapshots" => Checked;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     a_far_duel_keeps_its_pace, "known issue W17":
         "a-duel-at-180-ms" => AtMost(StallPercent, 18.0);
     slow_physics_among_three_outlasts_a_death, "known issue W24":
@@ -176,50 +144,17 @@ known! {
         "a-slow-repair-beside-a-liar-of-three" => NotFlagged(LOSES_AN_INPUT);
     physics_that_is_wrong_twice_running_stays_out_of_the_result, "known issue W24":
         "wrong-twice-at-the-finish" => Replays(0);
-<<<<<<< HEAD
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    heavy_jitter_gives_a_steady_seat_no_longer_delay, "known issue R8":
-        "longer-delay-on-heavy-jitter" => Checked;
-=======
-    heavy_jitter_gives_a_steady_seat_no_longer_delay, "known issue R8":
-        "longer-delay-on-heavy-jitter" => Checked;
-    a_poor_neighbour_gives_a_far_seat_no_longer_delay, "known issue R8":
-        "far-beside-a-poor-neighbour" => Checked;
-    a_quitter_among_four_is_last_though_a_liar_calls_it_heard, "known issue W46":
-        "a-quitter-and-a-liar-among-four" => Removes(3);
-    a_seat_whose_neighbours_go_takes_no_longer_delay, "known issue R8":
-        "far-once-its-neighbours-have-gone" => Checked;
     a_step_of_its_delay_or_clock_costs_a_steady_seat_no_input, "known issue R8":
-        "a-far-seat-gives-up-its-delay" => Checked,
-        "a-clock-step-beside-two-liars" => Checked;
-    two_returns_among_twelve_give_no_steady_seat_a_longer_delay, "known issue R10":
-        "two-of-twelve-restart" => Checked,
-        "two-of-twelve-restart-at-the-start" => Checked,
-        "two-of-twelve-return-beside-liars" => Checked;
+        "a-far-seat-gives-up-its-delay" => NotFlagged(LOSES_AN_INPUT),
+        "a-clock-step-beside-two-liars" => NotFlagged(LOSES_AN_INPUT);
+    two_restarts_among_twelve_give_no_steady_seat_a_longer_delay, "known issue R10":
+        "two-of-twelve-restart" => NotFlagged(TAKES_A_DELAY),
+        "two-of-twelve-restart-at-the-start" => NotFlagged(TAKES_A_DELAY);
     a_seat_among_twelve_on_one_megabit_is_soon_back_as_it_was, "known issue R10":
-        "a-clumpy-line-among-twelve" => Checked,
-        "back-among-twelve-with-jitter" => Checked;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        "a-clumpy-line-among-twelve" => NotFlagged(STAYS_OUT),
+        "back-among-twelve-with-jitter" => NotFlagged(STAYS_OUT);
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
-<<<<<<< HEAD
         "put-out-among-three" => NotFlagged(IS_PUT_OUT);
-    withholders_at_the_start_put_no_steady_seat_out, "known issue R8":
-        "put-out-at-the-start-among-withholders" => NotFlagged(IS_PUT_OUT);
-    a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":
-        "downlink-stays-full" => NotFlagged(LOSES_AN_INPUT);
-    a_seat_that_relays_over_a_thin_uplink_gets_back_in, "known issue R10":
-        "relay-behind-a-long-queue" => NotFlagged(STAYS_OUT);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        "put-out-among-three" => Checked;
-    withholders_at_the_start_put_no_steady_seat_out, "known issue R8":
-        "put-out-at-the-start-among-withholders" => Checked;
-    a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":
-        "downlink-stays-full" => Checked;
-    a_seat_that_relays_over_a_thin_uplink_gets_back_in, "known issue R10":
-        "relay-behind-a-long-queue" => Checked;
-=======
-        "put-out-among-three" => Checked;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
         "thin-far-uplinks" => NotFlagged(IS_NOT_REMOVED);
     a_quorum_that_is_linked_through_a_full_uplink_gets_a_result, "known issue R10":
@@ -228,25 +163,18 @@ known! {
         "duellist-bursts-and-a-short-delay" => AtMost(SkipPercent, 2.0);
     a_glitch_with_slow_physics_among_three_is_repaired_within_a_second, "known issue W24":
         "glitch-with-slow-physics-among-three" => BackWithin(2, 60);
-<<<<<<< HEAD
     a_leaver_that_goes_deaf_does_not_wait_out_a_finished_race, "known issue R272":
         "a-leaver-goes-deaf" => OverWithin(40);
     a_crash_at_an_admission_costs_no_result, "known issue R305":
         "a-crash-at-an-admission" => ResultFor(&[0]);
-    restarts_in_turn_cost_no_result, "known issue R90":
-        "restarts-world-shuffled" => ResultFor(&[0]);
     a_race_of_three_survives_a_crash_after_a_leave, "known issue R326":
         "a-leave-and-a-later-crash" => ResultFor(&[2]);
-    a_deserted_duellist_can_leave_once_the_window_is_over, "known issue R82":
-        "duellist-leaves-after-the-window" => OverWithin(18);
     seats_that_have_all_moved_find_one_another, "known issue R309":
         "three-come-back-on-new-addresses" => ResultFor(&[0, 1, 2]);
     five_of_nine_get_a_result, "known issue X2":
         "four-of-nine-crash" => ResultFor(&[8]);
     a_glitch_in_a_big_state_removes_nobody, "known issue W313":
         "a-repeating-glitch-in-a-big-state" => Keeps(&[3]);
-    two_gaps_at_once_freeze_nobody_else, "known issue R331":
-        "two-gaps-at-once" => AtMost(Figure::BystanderFreezeMs, 100.0);
     a_far_seat_takes_no_longer_delay_for_its_neighbours, "known issue R8":
         "far-beside-a-poor-neighbour" => NotFlagged(TAKES_A_DELAY),
         "far-once-its-neighbours-have-gone" => NotFlagged(TAKES_A_DELAY);
@@ -270,28 +198,4 @@ fn the_checker_names_the_known_issues_that_it_lets_pass() {
         let verdict = Reproducer::load(race).run(0).report.verdict;
         assert!(verdict.known.iter().any(|it| it.bug == bug), "{race}:\n{verdict}");
     }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    a_divergent_seat_with_slow_physics_among_three_is_removed, "known issue W24":
-        "divergent-with-slow-physics-among-three" => Removes(2);
-    the_checker_knows_of_a_removal_before_the_log_does, "known issue C4":
-        "heard-only-by-a-dead-seat" => Checked,
-        "removal-behind-a-slow-log" => Checked;
-    the_checker_allows_the_longer_delay_that_the_protocol_does, "known issue C4":
-        "both-rivals-silent-at-once" => Checked;
-    the_checker_demands_no_removal_of_a_winner_who_quit, "known issue C4":
-        "winner-quits-and-the-result-is-slow" => Checked;
-    the_checker_counts_all_of_the_wait_at_the_finish, "known issue C4":
-        "finish-waits-for-a-seat-that-dies-twice" => Checked;
-=======
-    the_checker_knows_of_a_removal_before_the_log_does, "known issue C4":
-        "removal-behind-a-slow-log" => Checked;
-    the_checker_allows_the_longer_delay_that_the_protocol_does, "known issue C4":
-        "both-rivals-silent-at-once" => Checked;
-    the_checker_demands_no_removal_of_a_winner_who_quit, "known issue C4":
-        "winner-quits-and-the-result-is-slow" => Checked;
-    the_checker_demands_no_return_of_a_game_that_hung_from_its_launch, "known issue C4":
-        "a-restarted-game-hangs-from-its-launch" => Checked;
-    the_checker_counts_all_of_the_wait_at_the_finish, "known issue C4":
-        "finish-waits-for-a-seat-that-dies-twice" => Checked;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

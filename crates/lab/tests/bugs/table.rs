@@ -1,6 +1,6 @@
 //! Each fixed bug, the races that showed it, and what must hold in them.
 
-use skidline_lab::figures::Figure::{OutPercent, SkipPercent, StallPercent};
+use skidline_lab::figures::Figure::{BystanderFreezeMs, OutPercent, SkipPercent, StallPercent};
 
 use crate::demand::Demand::{self, *};
 use crate::race::Race;
@@ -41,7 +41,6 @@ impl Row {
 const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7];
 
 pub const ROWS: &[Row] = &[
-<<<<<<< HEAD
     // No place rests on one peer's word, or on one peer's state.
     row("W205", "quits-while-out-beside-a-liar", &[Removes(1), Last(1)]),
     row("W205", "quits-while-out-beside-a-liar-of-twelve", &[Removes(11), Last(11)]),
@@ -49,6 +48,7 @@ pub const ROWS: &[Row] = &[
     row("W253", "hung-duellist-and-a-false-place", &[ResultFor(&[0]), Replays(0)]),
     row("W207", "fork-of-the-ninth-seat", &[Void]),
     row("W207", "fork-of-the-twelfth-seat", &[Void]),
+    row("W207", "fork-of-seat-9", &[Void]),
     row("W314", "two-restarts-and-a-deaf-third", &[SettledIsFinal]),
     row("W315", "paced-backlog-hides-a-standstill", &[Keeps(&[0])]),
     row("R80", "a-sleeper-that-quits-denies-the-result", &[ResultFor(&[0, 1])]),
@@ -57,6 +57,7 @@ pub const ROWS: &[Row] = &[
     row("R81", "a-fetch-of-over-a-minute", &[Races(2, 15)]).slow(4),
     row("R422", "a-restart-behind-a-long-log", &[BackWithin(1, 420)]).slow(2),
     row("R233", "a-stick-and-an-outage-on-jitter", &[BackWithin(0, 600)]),
+    row("R232", "long-cut-with-sticks", &[BackWithin(3, 1440)]).slow(20),
     row("R327", "a-long-upload", &[BackWithin(3, 300)]),
     row("R330", "a-longer-route", &[BackWithin(3, 420)]),
     row("R7", "slow-catch-up-on-a-narrow-line", &[]),
@@ -67,12 +68,10 @@ pub const ROWS: &[Row] = &[
     row("R640", "three-of-eleven-just-too-far", &[Races(1, 95), Races(6, 95), Races(8, 95)])
         .slow(4),
     row("R232", "a-stick-and-an-outage-at-40-ms", &[BackWithin(0, 300)]),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-    // These ended with release on holders.
+    // These ended when frames came to stand on their holders.
+    row("R331", "two-gaps-at-once", &[AtMost(BystanderFreezeMs, 100.0)]),
     row("R8", "downlink-stays-full", &[]),
     row("C4", "heard-only-by-a-dead-seat", &[]),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     // A seat that comes back from behind a full uplink costs no other an input.
     row(
         "W45",
@@ -138,12 +137,10 @@ pub const ROWS: &[Row] = &[
     row("C4", "a-liar-calls-standings-unfair", &[]),
     row("C4", "a-restarted-game-hangs-from-its-launch", &[]),
     row("C307", "two-repeating-glitches", &[]),
-    row("C4", "heard-only-by-a-dead-seat", &[]),
     row("C4", "a-leaver-outwaits-a-hung-game", &[ResultFor(&[1])]),
     row("C4", "removal-behind-a-slow-log", &[]),
     row("C4", "both-rivals-silent-at-once", &[]),
     row("C4", "winner-quits-and-the-result-is-slow", &[]),
-    row("C4", "unheard-and-quits-after-the-finish", &[]),
     row("C4", "paused-just-after-the-finish", &[Keeps(&[2])]),
     row("X3", "heirs-and-a-liar", &[OneResult, NobodyRemoved]),
     row("X3", "bare-quorum-of-heirs", &[OneResult, SettledIsFinal]),
@@ -281,17 +278,9 @@ pub const ROWS: &[Row] = &[
     row("W26", "winner-dies-after-the-finish", &[Removes(0), Last(0)]),
     row("W26", "two-quitters-seen-by-different-racers", &[ResultFor(&[0])]),
     row("W26", "out-at-the-finish-and-closes-after-it", &[Keeps(&[0]), ResultFor(&[1])]),
-<<<<<<< HEAD
     row("W24", "glitch-and-a-liar-in-a-duel", &[ResultFor(&[0]), Replays(0)]),
     row("W24", "one-hitch-ends-the-reruns", &[ResultFor(&[0]), Replays(0)]),
     row("R904", "a-duel-waits-for-ever", &[ResultFor(&[0, 1]), Replays(0)]),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-    row("W46", "a-quitter-wins-beside-a-liar", &[Removes(4)]),
-    row("W46", "a-quitter-and-a-liar-among-five", &[Removes(4), Last(4)]),
-    row("W46", "two-of-four-accuse-a-seat-that-was-out", &[Keeps(&[3]), ResultFor(&[3])]),
-    row("W46", "a-quitter-a-liar-and-a-slow-seat-among-six", &[Removes(4), Keeps(&[5])]),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     row("W24", "a-glitch-and-no-votes-among-three", &[Races(0, 100), ResultFor(&[0])]),
     row("W24", "last-player-wrong-across-the-last-checkpoint", &[ResultFor(&[2]), Replays(2)]),
     row("W24", "glitch-of-the-last-player", &[ResultFor(&[0]), Replays(0)]),
@@ -313,7 +302,6 @@ pub const ROWS: &[Row] = &[
     row("W24", "last-player-is-wrong-for-a-moment", &[ResultFor(&[0]), Replays(0)]),
     row("W24", "divergent-with-slow-physics-among-three", &[Removes(2)]),
     row("W24", "divergent-watcher-of-three", &[Removes(2)]),
-    row("W24", "divergent-with-slow-physics-among-three", &[Removes(2)]),
     // A snapshot that is loaded stands for no state that was wrong.
     row("W30", "divergent-and-a-little-behind", &[DivergentOutAt(720)]),
     row(
@@ -333,7 +321,6 @@ pub const ROWS: &[Row] = &[
     row("R3", "hung-for-good-and-a-leaver", &[ResultFor(&[2, 4])]),
     row("R3", "leaver-outstays-a-hung-game", &[ResultFor(&[2])]),
     row("R3", "three-hung-games-a-leaver-and-a-cut", &[ResultFor(&[0, 3, 7])]),
-<<<<<<< HEAD
     row("R303", "a-restart-loses-its-second-link", &[ResultFor(&[0]), SettledIsFinal]),
     row("R3", "leavers-just-after-three-games-hang", &[ResultFor(&[0, 3, 7])]),
     row("R227", "a-leave-in-a-long-cut", &[ResultFor(&[1, 2, 3, 4, 5, 6, 7]), Last(0)]),
@@ -375,10 +362,7 @@ pub const ROWS: &[Row] = &[
     row("R272", "a-leaver-goes-deaf-for-a-while", &[OverWithin(20)]),
     row("R48", "restart-beside-a-liar-of-four", &[ToldWho(0), ToldWho(1), ToldWho(3)]).unchecked(),
     row("R48", "two-of-four-restart", &[ToldWho(0), ToldWho(1), ToldWho(2), ToldWho(3)]),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
     row("R3", "a-leaver-beside-three-new-processes", &[ResultFor(&[1, 2])]),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     row("R39", "the-last-player-wins-and-quits", &[ResultFor(&[0])]),
     row("R39", "both-quit-and-one-is-behind", &[ResultFor(&[0])]),
     row("R46", "leavers-go-with-their-record", &[ResultFor(&[0])]),
@@ -396,7 +380,6 @@ pub const ROWS: &[Row] = &[
     row("R6", "nothing-decided", &[Races(0, 75)]),
     row("R6", "bloated-pause", &[AtMost(OutPercent, 20.0)]),
     row("R7", "put-out-once-at-174-ms", &[]),
-    row("R7", "put-out-once-at-180-ms", &[]),
     row("R7", "restarts-earn-the-bench", &[BackWithin(3, 300)]),
     row("R7", "a-frame-late-now-and-then", &[]),
     row("R7", "never-in-time-for-long", &[]),
@@ -427,10 +410,9 @@ pub const ROWS: &[Row] = &[
     row("R23", "two-hung-games-and-a-restart", &[ResultFor(&[0, 3, 4])]),
     row("R23", "hung-game-and-a-leaver", &[ResultFor(&[0])]),
     row("R30", "a-latecomer-and-a-restart", &[ResultFor(&[1, 2, 3])]),
-    row("R80", "a-sleeper-that-quits-denies-the-result", &[ResultFor(&[0, 1])]),
     row("R81", "a-fetch-of-half-a-minute", &[Races(2, 15)]),
     row("R90", "restarts-world-shuffled", &[NobodyRemoved, ResultFor(ALL)]),
-    row("R81", "a-fetch-of-over-a-minute", &[Races(2, 15)]).slow(4),
+    row("R81", "a-fetch-of-five-megabytes", &[Races(2, 15)]).slow(4),
     row("R48", "a-duellist-that-is-not-heard", &[]),
     row("R48", "told-late-beside-hung-games", &[ToldWho(0)]).slow(5),
     row("R48", "two-of-five-games-hang", &[ToldWho(0)]),
@@ -472,12 +454,8 @@ pub const ROWS: &[Row] = &[
     row("C4", "delayed-and-then-paused", &[]),
     row("C4", "deaf-while-the-finish-waits", &[ResultFor(&[1, 6])]),
     row("C4", "only-relay-lies", &[]),
-<<<<<<< HEAD
     row("C4", "finish-waits-for-a-seat-that-dies-twice", &[]),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
     row("C4", "unheard-and-quits-after-the-finish", &[Keeps(&[3])]),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     row("C4", "glitch-runs-past-the-finish", &[]),
     row("C4", "return-behind-a-lost-seat", &[]),
     row("C4", "half-restart-while-the-finish-waits", &[]),
