@@ -105,8 +105,6 @@ known! {
         "one-of-four-stops-as-another-is-let-in" => ResultFor(&[1]),
         "a-cut-as-three-are-let-in" => ResultFor(&[0]),
         "one-of-three-stops-as-another-is-let-in" => NotFlagged(IS_NOT_REMOVED);
-    a_new_process_can_let_in_another_that_it_does_not_hear, "known issue R22":
-        "a-restart-loses-its-second-link" => ResultFor(&[0]);
     the_leave_of_the_only_go_between_costs_no_result, "known issue D83":
         "the-only-go-between-leaves" => ResultFor(&[1, 4]);
     a_leave_beside_three_liars_costs_no_result, "known issue R3":
