@@ -27,27 +27,16 @@ use itertools::Itertools;
 use crate::code;
 pub use case::Case;
 pub use claims::{Claim, Sight};
-<<<<<<< HEAD
-pub use holders::{Design, Drops, plots, release, silence};
+pub use holders::{Design, late_holder, plots, release, silence};
 pub use leaving::leave;
 pub use loose::fork;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub use holders::{Design, Drops, release, silence};
-=======
-pub use holders::{Design, late_holder, release, silence};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 pub use search::search;
 pub use standings::{duel, fairness};
 pub use timed::{Field, agree, decide, declare, impose, race};
 pub use turn::{turn, wavering};
 pub use vote::Vote;
 pub use walk::walk;
-<<<<<<< HEAD
 pub use window::{back_to_leave, out_at_the_finish};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-pub use window::out_at_the_finish;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// Threads for one check. Tests run several checks at once.
 const THREADS: usize = 4;

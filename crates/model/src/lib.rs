@@ -4,15 +4,8 @@
 //! may happen to them. [`check::search`] covers every run of a small case, and [`check::walk`] samples
 //! runs of a large one. Both take it that the log is agreed, which is what a [`check::Vote`] checks.
 //! A fourth, [`check::turn`], covers every order of one peer's halts. [`check::release`] samples when frames go to the
-<<<<<<< HEAD
-//! game, by a [`check::Design`]: today's, or one with rules that the library has yet to get.
+//! game, by a [`check::Design`]: on words alone, or on holders too. [`check::fairness`] and [`check::duel`] sample what a race is rated by.
 //! [`check::leave`] covers when leavers may go, and [`check::fork`] how two cells that no digest has come together.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-//! game, by a [`check::Design`]: today's, or one with rules that the library has yet to get.
-=======
-//! game, by a [`check::Design`]: on words alone, or on holders too. [`check::fairness`], [`check::duel`] and
-//! [`check::out_at_the_finish`] sample what a race is rated by.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 //!
 //! The rest have clocks, and a [`check::Field`] with any minority of liars. [`check::agree`] and
 //! [`check::decide`] sample one ruling, and [`check::race`] a stretch of a race.
@@ -26,14 +19,8 @@ pub mod check;
 mod code {
     pub use skidline_sync::wire::{
         Accord, Agreement, Ballot, Checkpoints, Complaint, Echoes, Evidence, Halt, Halts, History,
-<<<<<<< HEAD
-        Holdings, Line, Loose, Observation, Opinion, Progress, Roll, Rules, SeatState, Witness,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        Line, Observation, Opinion, Progress, Roll, Rules, SeatState, Witness,
-=======
-        Line, Observation, Opinion, Progress, Prospect, Roll, Rules, Witness, count, had, holdings,
-        is_firm, prospects,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        Holdings, Line, Loose, Observation, Opinion, Progress, Prospect, Roll, Rules, Witness, count,
+        had, holdings, is_firm, prospects,
     };
 
     /// Whether to keep a rule of the node's, which the models copy, or to be the mutant without it.

@@ -1,13 +1,7 @@
 //! The small cases of releasing frames, and of drops. `long.rs` has the larger ones.
 
 use skidline_model::check::Sight::*;
-<<<<<<< HEAD
-use skidline_model::check::{Claim, Design, plots, release, silence};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_model::check::{Claim, Design, release, silence};
-=======
-use skidline_model::check::{Claim, Design, late_holder, release, silence};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+use skidline_model::check::{Claim, Design, late_holder, plots, release, silence};
 use skidline_sync::MAX_SEATS;
 use skidline_sync::wire::{minority, quorum};
 

@@ -26,16 +26,8 @@ mod code {
 }
 
 use check::{
-<<<<<<< HEAD
-    Case, Claim, Design, Drops, Field, Findings, Vote, agree, back_to_leave, decide, declare,
-    impose, out_at_the_finish, plots, race, release, search, silence, turn, walk,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    Case, Claim, Design, Drops, Field, Findings, Vote, agree, decide, declare, impose, race,
-    release, search, silence, turn, walk,
-=======
-    Case, Claim, Design, Field, Findings, Vote, agree, decide, declare, duel, fairness, impose,
-    late_holder, out_at_the_finish, race, release, search, silence, turn, walk, wavering,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    Case, Claim, Design, Field, Findings, Vote, agree, back_to_leave, decide, declare, duel, fairness, impose,
+    late_holder, out_at_the_finish, plots, race, release, search, silence, turn, walk, wavering,
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -150,39 +142,19 @@ mutants! {
     kept_before_halts breaks SettledIsFinal in holders(8, 3);
     vote_without_cells breaks NoDeadlock in holders(4, 1);
     no_complaint_of_acks breaks NoDeadlock in holders(5, 1);
-<<<<<<< HEAD
-    keeps_past_drops breaks NoDeadlock in |_| plots::a_strike_beside_drops();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    #[ignore] keeps_past_drops breaks NoDeadlock in holders(4, 1);
-=======
     keeps_past_drops breaks NoDeadlock in |_| late_holder(Design::on_holders(4));
     drops_are_kept breaks DropsStand in holders(4, 1);
     no_complaint_of_wavering breaks NamingEnds in |_| wavering();
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     deciding_is_enough breaks SettledIsFinal in holders(6, 1);
     heir_skips_streams breaks NoDeadlock in |_| plots::two_restart_in_a_halt();
     any_presence_will_do breaks SettledIsFinal in |_| plots::an_heir_hears_an_old_presence();
 
     jury_under_a_quorum breaks ADropTakesAQuorum in holders(8, 1);
-<<<<<<< HEAD
     judges_off_the_jury breaks SettledIsFinal in |_| plots::poor_lines_lack_an_input();
-    own_verdict_decides breaks NoDeadlock in runs_of(all_but_one(6).liars(1));
-    one_of_any_jury_is_outvoted breaks ADropTakesAQuorum in runs_of(all_but_one(6));
+    own_verdict_decides breaks NoDeadlock in holders(6, 1);
+    one_of_any_jury_is_outvoted breaks ADropTakesAQuorum in holders(6, 0);
     firm_as_if_nobody_were_outvoted breaks SettledIsFinal in |_| plots::a_forked_verdict_tips_the_jury();
-    nobody_is_outvoted breaks NoStrikeIsNeeded in |_| silence(all_but_one(8), 2, 0);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    #[ignore] judges_off_the_jury breaks SettledIsFinal in holders(8, 1);
-    own_verdict_decides breaks NoDeadlock in runs_of(all_but_one(6).liars(1));
-    one_of_any_jury_is_outvoted breaks ADropTakesAQuorum in runs_of(all_but_one(6));
-    #[ignore] firm_as_if_nobody_were_outvoted breaks SettledIsFinal in runs_of(all_but_one(6).forking());
-    nobody_is_outvoted breaks NoStrikeIsNeeded in |_| silence(all_but_one(8), 2, 0);
-=======
-    #[ignore] judges_off_the_jury breaks SettledIsFinal in holders(8, 1);
-    own_verdict_decides breaks NoDeadlock in runs_of(Design::on_holders(6).liars(1));
-    one_of_any_jury_is_outvoted breaks ADropTakesAQuorum in runs_of(Design::on_holders(6));
-    #[ignore] firm_as_if_nobody_were_outvoted breaks SettledIsFinal in runs_of(Design::on_holders(6).forking());
     nobody_is_outvoted breaks NoStrikeIsNeeded in |_| silence(Design::on_holders(8), 2, 0);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
     one_lacked breaks HadCounts in struck_juror;
     own_word breaks OneRoll in struck_juror;
@@ -275,13 +247,6 @@ mutants! {
     a_duel_goes_further breaks StandingsAreFresh in |_| duel(SEEDS);
     a_duel_stops_sooner breaks NoDeadlock in |_| duel(SEEDS);
     a_duel_begins_at_the_removal breaks NoDeadlock in |_| duel(SEEDS);
-    marks_from_before_the_finish breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..500);
-    the_window_runs_from_the_finish breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..500);
-    a_quitter_votes breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..500);
-    a_quorum_must_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(5, 0..500);
-    a_majority_must_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..500);
-    a_minority_may_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
-    leavers_outvote_the_rest breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(5, 0..5000);
 
     voter_need_not_halt breaks CertificatesStand in race_of(8, 3);
     halts_before_a_certificate breaks CertificatesStand in race_of(3, 1);

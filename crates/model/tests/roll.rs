@@ -2,13 +2,7 @@
 
 use skidline_model::check::Sight::*;
 use skidline_model::check::{
-<<<<<<< HEAD
-    Case, back_to_leave, fork, leave, out_at_the_finish, search, turn, walk,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_model::check::{Case, search, turn, walk};
-=======
-    Case, duel, fairness, out_at_the_finish, search, turn, walk, wavering,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    Case, back_to_leave, duel, fairness, fork, leave, out_at_the_finish, search, turn, walk, wavering,
 };
 
 #[test]
@@ -70,7 +64,21 @@ fn a_strike_is_proposed_whenever_the_halts_allow_one() {
 }
 
 #[test]
-<<<<<<< HEAD
+fn a_seat_that_keeps_changing_its_halt_holds_up_no_strike() {
+    wavering().assert_sound(&[]);
+}
+
+#[test]
+fn a_minority_can_neither_make_standings_fair_nor_erase_them() {
+    (2..=12).for_each(|seats| fairness(seats, 0..2000).assert_sound(&[Belief, Unfair]));
+}
+
+#[test]
+fn a_duel_stops_near_its_standings_and_only_for_a_liar() {
+    duel(0..20_000).assert_sound(&[Stop]);
+}
+
+#[test]
 fn liars_neither_keep_a_quitter_nor_remove_a_seat_that_stays() {
     (3..=12).for_each(|seats| out_at_the_finish(seats, 0..500).assert_sound(&[Removal]));
 }
@@ -89,24 +97,4 @@ fn leavers_take_no_quorum_with_them() {
 #[test]
 fn two_cells_that_did_not_count_make_a_proof_and_one_cell_makes_none() {
     fork().assert_sound(&[Proof]);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-fn a_seat_that_keeps_changing_its_halt_holds_up_no_strike() {
-    wavering().assert_sound(&[]);
-}
-
-#[test]
-fn a_minority_can_neither_make_standings_fair_nor_erase_them() {
-    (2..=12).for_each(|seats| fairness(seats, 0..2000).assert_sound(&[Belief, Unfair]));
-}
-
-#[test]
-fn a_duel_stops_near_its_standings_and_only_for_a_liar() {
-    duel(0..20_000).assert_sound(&[Stop]);
-}
-
-#[test]
-fn a_seat_that_is_out_at_the_finish_is_last_just_if_it_had_quit() {
-    (3..=12).for_each(|seats| out_at_the_finish(seats, 0..200).assert_sound(&[Removal]));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

@@ -40,18 +40,13 @@ pub enum Claim {
     RulingsStand,
     /// No strike undoes a certificate that a timely seat has believed.
     CertificatesStand,
-<<<<<<< HEAD
-    /// A seat that is out at the last frame is removed if its player has quit, and only then.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
     /// No record or void has standings that the honest seats call unfair.
     StandingsAreFair,
     /// A void loses its standings only if an honest seat has called later ones unfair.
     LiarsEraseNoStandings,
     /// A duel comes to no checkpoint that is over two intervals past its standings.
     StandingsAreFresh,
-    /// A seat that is out at the last frame is removed just if it had quit.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    /// A seat that is out at the last frame is removed if its player has quit, and only then.
     OnlyTheQuitterIsLast,
     /// Once the liar is silent and all else is delivered, the race goes on for everyone.
     NoDeadlock,

@@ -23,29 +23,6 @@ use super::{Claim, Findings, code};
 use dice::Dice;
 use signed::{BASE, Step};
 use world::{Opening, World};
-<<<<<<< HEAD
-
-/// How many jurors must lack an input for it to be dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Drops {
-    EveryJuror,
-    /// While the jury is larger than a quorum.
-    AllButOne,
-    Quorum,
-}
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use world::World;
-
-/// How many jurors must lack an input for it to be dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Drops {
-    EveryJuror,
-    /// While the jury is larger than a quorum.
-    AllButOne,
-    Quorum,
-}
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// The rules of a race, and what may happen in it.
 #[derive(Clone, Copy, Debug)]

@@ -5,7 +5,7 @@ use skidline_sync::{PerSeat, Seat, Seats};
 use super::signed::Group;
 use super::signed::Step::{self, *};
 use super::world::Opening;
-use super::{Design, Drops, Findings, play, sample};
+use super::{Design, Findings, play, sample};
 
 fn perform(design: Design, opening: Opening, steps: &[Step]) -> Findings {
     sample(None, 0..500, |mut rng, run| {
@@ -67,7 +67,7 @@ pub fn a_forked_verdict_tips_the_jury() -> Findings {
         Give(all, lives("01235", "024"), 2),
         Report(everyone, everyone),
     ];
-    perform(Design::on_holders(6).drops(Drops::AllButOne).forking(), opening, &steps)
+    perform(Design::on_holders(6).forking(), opening, &steps)
 }
 
 /// Seat 3 is on the brink when it is named. Then it and another are launched again.

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use skidline_sync::wire::{Cell, Mark, Term, Terms};
-use skidline_sync::{Frame, PerSeat, Seat, Seats};
+use skidline_sync::{Frame, PROTOCOL_VERSION, PerSeat, Seat, Seats};
 
 use super::bench::Bench;
 use super::code::{Halt, Roll, Rules, count, holdings, is_firm, keeps};
@@ -38,17 +38,11 @@ pub enum Grounds {
     Holders,
 }
 
-pub const RULES: Rules = Rules { interval: INTERVAL, window: 600 };
+pub const RULES: Rules = Rules { interval: INTERVAL, window: 600, protocol: PROTOCOL_VERSION };
 
 pub fn step(roll: &Roll, cells: &PerSeat<Option<Cell>>) -> Roll {
     let mut next = roll.clone();
-<<<<<<< HEAD
-    next.step(cells, Rules::new(INTERVAL as u16, 10_000), &mut Vec::new());
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    next.step(cells, Rules { interval: INTERVAL, window: 600 }, &mut Vec::new());
-=======
     next.step(cells, RULES, &mut Vec::new());
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     next
 }
 
