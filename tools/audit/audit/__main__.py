@@ -139,6 +139,12 @@ def proxied(binary, deck, seed, index, _, folder):
     return found, counts
 
 
+def saved(binary: Path, _deck: object, _seed: int, _index: int, _count: int, folder: Path) -> tuple[list[str], Counter[str]]:
+    """A race that `skidline race` or `sim` has written, with this version of the protocol or the one before."""
+    race = Record(folder)
+    return judge(promises.CHECKS, race) + list(own_tools_accept(binary, race)), tally(race) + Counter({"races saved": 1})
+
+
 def spoiled(binary, _deck, _seed, _index, _count, folder):
     return list(spoil.unnoticed(binary, folder)), Counter(
         {"spoiled records": len(spoil.FOLDERS) + len(spoil.RESULTS) + 1}
@@ -153,12 +159,14 @@ def work(job):
         found, seen = [f"not judged: {why}"], Counter()
     except Exception:
         found, seen = [traceback.format_exc()], Counter()
-    if not found:
+    if not found and run is not saved:
         shutil.rmtree(folder)
     return folder, found, seen
 
 
 def jobs(options, out):
+    if options.saved:
+        return [(saved, options.binary.resolve(), None, 0, 0, 1, folder) for folder in options.saved]
     # Only `skidline race` can make a peer tell the attacks' lies.
     half = (options.races + 1) // 2
     behind_proxy = {"attacks": 0, "homes": options.races, "failures": half, "large": half, "players": half}.get(
@@ -184,12 +192,7 @@ def leave_on_signals():
 
 
 def begin_worker():
-<<<<<<< HEAD
     # Linux gives each peer its own share of the processor by `setsid`. Without one, a proxy would starve beside them.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-    # Linux shares the processor among sessions. Each peer has its own, so a proxy with none would starve beside them.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     os.setsid()
     leave_on_signals()
     # Not SIG_IGN, which the peers would inherit.
@@ -201,6 +204,7 @@ def main():
     parser.add_argument("binary", type=Path)
     parser.add_argument("--races", type=int, default=200, help="an eighth of them are behind the proxy")
     parser.add_argument("--deck", choices=DECKS, default="standard", help="which scenarios to draw")
+    parser.add_argument("--saved", type=Path, nargs="+", metavar="FOLDER", help="judge these races, and run none")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--at-once", type=int, default=len(os.sched_getaffinity(0)) * 3 // 2)
     options = parser.parse_args()
@@ -222,8 +226,9 @@ def main():
     if is_whole := not any(name.startswith("skipped") for name in seen):
         print("skipped: nothing")
     passed = "every promise held" if is_whole else "nothing broke, but for what was skipped"
-    print(f"{failed} runs broke a promise, and are kept in {out}" if failed else passed)
-    if not failed:
+    is_kept = any(out.iterdir())
+    print(f"{failed} runs broke a promise" + f", and are kept in {out}" * is_kept if failed else passed)
+    if not is_kept:
         out.rmdir()
     return bool(failed)
 

@@ -60,7 +60,7 @@ def verify(record, roster):
         log.need_recorded_places()
     lives = log.rulings[0]["start"]["lives"] if log.rulings else []
     said = {
-        "protocol": codec.VERSION,
+        "protocol": log.version,
         "starters": [seat for seat, life in zip(log.seats, lives) if life],
         "admitted": [seat for seat in log.seats if log.terms[seat]],
         "rulings": len(log.rulings),

@@ -7,7 +7,9 @@ from blake3 import blake3
 
 from . import packed
 
-VERSION = 6
+VERSION = 7
+# The versions whose saved races it reads. It reads the datagrams of the newest only.
+VERSIONS = (6, VERSION)
 
 
 class Type(NamedTuple):
@@ -166,10 +168,11 @@ TALLY = struct(charged=per_seat(U32), standings=option(FINISH), tied=SEATS, payl
 RULING = enum(
     start=struct(lives=per_seat(option(LIFE)), setup=HASH, teams=vec(U8)),
     admit=signed(JOIN_REQUEST),
-    strike=struct(after=FRAME, out=SEATS, kept=U8, short=SEAT),
+    strike=struct(after=FRAME, out=SEATS),  # only up to version 6
     resume=struct(frame=FRAME, terms=TERMS),
     record=struct(frame=FRAME, decisions=vec(DECISION), finishers=vec(FINISHER)),
     end=row(enum(finished=FINISH, void=struct(cheater=SEAT)), TALLY),
+    strike_out=struct(after=FRAME, out=SEATS, kept=U8, short=SEAT),
 )
 VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULING, give_up=None))
 ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
@@ -211,14 +214,8 @@ REPORT = struct(
     needs=raw(2),
     decided=U32,
     digest=raw(4),
-<<<<<<< HEAD
-    flags=row(U8, U8, U8, SEATS, SEATS, SEATS),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    flags=row(U8, U8, SEATS, SEATS, SEATS),
-=======
     acknowledged=row(raw(2), option(per_seat(U8)), BOOL),
-    flags=row(U8, U8, SEATS, SEATS, SEATS),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    flags=row(U8, U8, U8, SEATS, SEATS, SEATS),
     heard=SEATS,
     highest=FRAME,
     behind=per_seat(U32),

@@ -19,9 +19,11 @@ class OtherVersion(Exception):
     """A file that this checker can't judge, and that may well be sound."""
 
 
-def need_this_version(signed_text):
-    if (version := json.loads(signed_text).get("protocol", "3 or earlier")) != codec.VERSION:
-        raise OtherVersion(f"it is of version {version} of the protocol, and the audit knows only {codec.VERSION}")
+def version_in(named: dict[str, object]) -> object:
+    """The version that a statement, a record's text or a replay's conditions name."""
+    if (version := named.get("protocol", "3 or earlier")) not in codec.VERSIONS:
+        raise OtherVersion(f"it is of version {version} of the protocol, and the audit knows only {codec.VERSIONS}")
+    return version
 
 
 def need(condition, otherwise):
@@ -38,6 +40,7 @@ class Term:
 class Log:
     def __init__(self, roster):
         self.binding = Binding(roster)
+        self.version = self.binding.version
         self.rulings = []
         self.seats = range(len(roster["keys"]))
         self.members = set(self.seats)
@@ -97,6 +100,14 @@ class Log:
         self.terms[seat].append(Term(request["body"]["life"], len(self.rulings)))
 
     def _strike(self, fields):
+        need(self.version <= 6, "a strike has the form of version 6")
+        self.strike(fields | {"kept": 0})
+
+    def _strike_out(self, fields):
+        need(self.version > 6, "a strike has the form of version 7")
+        self.strike(fields)
+
+    def strike(self, fields):
         halted = fields["after"] - fields["kept"]
         need(halted >= self.named, "a strike undoes a ruling")
         self.kept.update(range(halted + 1, fields["after"] + 1))
@@ -150,7 +161,7 @@ class Log:
     def statement(self):
         outcome, fields = codec.variant(self.outcome)
         removed = [seat for _, seat in sorted(self.removals, key=lambda removal: removal[0])]
-        facts = {**fields, "outcome": outcome, "protocol": codec.VERSION, "race": self.binding.name, "removed": removed}
+        facts = {**fields, "outcome": outcome, "protocol": self.version, "race": self.binding.name, "removed": removed}
         facts["lives"] = [terms[-1].life if terms else None for terms in self.terms]
         places = {}
         for at, seat in enumerate(fields.get("ranking", [])):
@@ -193,7 +204,7 @@ def convicted(late_proof, roster):
     log, cheaters = Log(roster), [fork["inputs"][0]["run"]["seat"] for fork in late_proof["forks"]]
     for entry in late_proof["log"]:
         log.append(entry)
-    need(late_proof["protocol"] == codec.VERSION, "it is of another version")
+    need(late_proof["protocol"] == log.version, "it is of another version")
     need(cheaters and len(set(cheaters)) == len(cheaters), "it accuses nobody, or somebody twice")
     need(all(map(log.binding.convicts, late_proof["forks"], cheaters)), "no proof of cheating")
     return set(cheaters)

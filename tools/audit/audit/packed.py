@@ -65,37 +65,17 @@ class Bits:
 
     def report(self):
         highest, count = self.frame(), self.unless(8, lambda: self.bits(4) + 1)
-<<<<<<< HEAD
-        behind = [self.number(2) for _ in range(count)] + [0] * (8 - count)
-        transit, rise, spread = self.bits(16), self.number(1, 255), self.unless(0, self.bits, 8)
-        height, redundancy, decided = self.number(1), self.number(1, 4), self.number(2)
-        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 6, 2**count - 1, []
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        behind = [self.number(2) for _ in range(count)] + [0] * (8 - count)
-        transit, rise, spread = self.bits(16), self.number(1, 255), self.unless(0, self.bits, 8)
-        height, redundancy, decided = self.number(1), self.number(1, 4), self.number(2)
-        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 5, 2**count - 1, []
-=======
         width = self.number(2, 31) + 1
         behind = [self.bits(width) for _ in range(count)] + [0] * (8 - count)
         transit, rise, spread = self.bits(16), self.number(0, 255), self.number(0, 255)
         height, redundancy, decided = self.number(1), self.number(1, 3), self.number(3)
-        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 5, 2**count - 1, []
+        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 6, 2**count - 1, []
         acknowledged = [self.raw(2), None, False]
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         if self.bits(1):
-<<<<<<< HEAD
-            need, waits, is_partial = self.number(1, 4), self.unless(0, self.bits, 16), self.bits(1)
-            sets = [waits >> 8, is_partial, waits & 255] + [self.unless(0, self.seats) for _ in range(3)]
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            need, waited, is_partial = self.number(1, 3), self.unless(0, self.bits, 8), self.bits(1)
-            sets = [waited, is_partial] + [self.unless(0, self.seats) for _ in range(3)]
-=======
-            need = self.number(1, 3)
+            need = self.number(1, 4)
             acknowledged[1:] = self.unless(None, self.holdings), bool(self.bits(1))
-            waited, is_partial = self.unless(0, self.bits, 8), self.bits(1)
-            sets = [waited, is_partial] + [self.unless(0, self.seats) for _ in range(3)]
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+            waits, is_partial = self.unless(0, self.bits, 16), self.bits(1)
+            sets = [waits >> 8, is_partial, waits & 255] + [self.unless(0, self.seats) for _ in range(3)]
             heard, terms = self.unless(heard, self.seats), self.unless(terms, self.terms)
         timing = transit.to_bytes(2, "little") + bytes([rise, spread])
         unread = dict(timing=timing.hex(), needs=bytes([need, redundancy]).hex(), decided=decided, flags=sets)

@@ -315,41 +315,6 @@ def is_on_a_good_line(race, seat):
     )
 
 
-<<<<<<< HEAD
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-def was_held_up(race, seat, frame):
-    """Whether the machine kept the seat from running, so that it signed late just there."""
-    woken = max((end.get("wake_late_us", {}).get("max", 0) for end in only(race.traces[seat], "end")), default=0)
-    signed = [
-        {e["frame"]: e["t"] for e in only(race.traces[other], "input") if -2 <= e["frame"] - frame <= 8}
-        for other in (seat, *race.steady)
-    ]
-    late = (t - median(times[at] for times in signed[1:] if at in times) for at, t in signed[0].items())
-    return woken > SECOND / 60 and max(late, default=inf) > SECOND / 60
-
-
-=======
-def was_held_up(race, seat, frame):
-    """Whether the machine kept the seat from running, so that it signed late just there."""
-    woken = max((end.get("wake_late_us", {}).get("max", 0) for end in only(race.traces[seat], "end")), default=0)
-    signed = [
-        {e["frame"]: e["t"] for e in only(race.traces[other], "input") if -2 <= e["frame"] - frame <= 8}
-        for other in (seat, *race.steady)
-    ]
-    late = (t - median(times[at] for times in signed[1:] if at in times) for at, t in signed[0].items())
-    # If all were held at once, none is late beside the rest. It then signed that input just as its own hold ended.
-    holds = [held["t"] for held in only(race.traces[seat], "held") if held["us"] > SECOND / 30]
-    with_all = any(0 <= signed[0].get(frame, inf) - t < SECOND / 60 for t in holds)
-    return woken > SECOND / 60 and (with_all or max(late, default=inf) > SECOND / 60)
-
-
-def was_held_in_the_proxy(race, seat, frame):
-    """Whether the proxy stood still for over two of the eight frames in which that input had to arrive."""
-    signed = [e["t"] for e in only(race.traces[seat], "input") if e["frame"] == frame]
-    return any(min(off, t + 8 * SECOND / 60) - max(on, t) > SECOND / 30 for t in signed for on, off in race.proxy_holds)
-
-
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 @check
 def bystanders_lose_no_input(race):
     for seat in race.steady if len(race.steady) >= race.quorum else []:
@@ -358,8 +323,6 @@ def bystanders_lose_no_input(race):
         for frame in (frame for frame in lost if frame - 1 not in lost and is_on_a_good_line(race, seat)):
             if was_held_up(race, seat, frame, lost):
                 race.skipped["lost inputs of a seat that the machine held up"] += 1
-            elif was_held_in_the_proxy(race, seat, frame):
-                race.skipped["lost inputs that the proxy held up"] += 1
             else:
                 yield f"steady seat {seat} lost its input in frame {frame}, and {len(lost)} in all"
 

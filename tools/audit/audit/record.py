@@ -10,7 +10,8 @@ from functools import cached_property, partial
 from itertools import takewhile
 from math import inf
 
-from .log import QUORUM, Invalid, Log, need_this_version, verify
+from .codec import VERSION
+from .log import QUORUM, Invalid, Log, verify, version_in
 from .roll import Roll
 from .signing import Binding, streams
 
@@ -84,10 +85,13 @@ class Record:
             self.torn += torn + more
             if (path := folder / f"seat-{seat}.result.json").exists():
                 self.results[seat] = json.loads(path.read_text())
-                need_this_version(self.results[seat]["statement"])
             if (path := folder / f"seat-{seat}.abandonment.json").exists():
                 self.abandonments[seat] = json.loads(path.read_text())
-                need_this_version(self.abandonments[seat]["abandonment"])
+        # A roster need not name the version. A paper of another than the first fails to verify.
+        papers = [it["statement"] for it in self.results.values()]
+        papers += [it["abandonment"] for it in self.abandonments.values()]
+        named = [*map(json.loads, papers), *(header["conditions"] for header in self.headers)]
+        self.roster.setdefault("protocol", [*map(version_in, named), VERSION][0])
 
     def output(self, seat):
         """What it printed, in a proxied race."""

@@ -115,14 +115,17 @@ class Roll:
 
     def is_dropped(self, seat, frame, played):
         jury = [juror for juror in sorted(played) if juror != seat and self.places[juror].counted == frame - 1]
-        for juror in [it for it in jury if self.places[it].on_a_poor_line(frame - 1)]:
+        # Up to version 6 every juror judged, and none was outvoted.
+        is_unanimous = self.log.version <= 6
+        for juror in [it for it in jury if self.places[it].on_a_poor_line(frame - 1) and not is_unanimous]:
             if len(jury) > self.quorum:
                 jury.remove(juror)
+        outvoted = len(jury) > self.quorum and not is_unanimous
         return (
             frame not in self.log.kept
             and len(jury) >= max(2, self.quorum - 1)
             and (len(played) > self.quorum or not self.places[seat].on_the_brink)
-            and sum(not self.lacked(juror, seat, frame) for juror in jury) <= (len(jury) > self.quorum)
+            and sum(not self.lacked(juror, seat, frame) for juror in jury) <= outvoted
         )
 
     def step(self, frame):
@@ -181,15 +184,8 @@ class Roll:
 
     def time_windows(self, frame, marks):
         members = len(self.members | marks.keys())
-<<<<<<< HEAD
         quorum, minority = QUORUM[max(1, members)], (members - 1) // 2
         enough = min(quorum, max(len(marks) - (minority - 1), (len(self.log.seats) - 1) // 2 + 1))
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        quorum = self.quorum
-=======
-        quorum, minority = QUORUM[members], (members - 1) // 2
-        enough = min(quorum, max(minority + 1, len(marks) + 1 - minority))
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         blank = {seat for seat in self.active & marks.keys() if self.places[seat].counted < self.places[seat].since}
         for seat in sorted(self.members):
             place, deaf = self.places[seat], {by for by, mark in marks.items() if mark["unheard"] >> seat & 1}

@@ -43,6 +43,7 @@ class Binding:
 
     def __init__(self, roster, start=bytes(32)):
         self.name, self.keys, self.start = roster["race"], roster["keys"], start
+        self.version = roster.get("protocol", codec.VERSION)
         self.logs = [bytes(32)]  # the hash of the rulings before each height
         self.terms = defaultdict(list)  # that hash after the ruling that opened each term of a seat
         self.first_lives = roster.get("first_lives")
@@ -65,7 +66,7 @@ class Binding:
             bound = self.terms[seat][body["term"]]
         else:
             bound = bytes(32) if kind == "join_request" else self.start
-        domain = b"skidline:" + codec.U32.write(codec.VERSION)
+        domain = b"skidline:" + codec.U32.write(self.version)
         return domain + self.race + bound + bytes([number, seat]) + body_type.write(body)
 
     def good(self, kind, seat, body, signature):
@@ -77,7 +78,7 @@ class Binding:
         """`seed` is the sender's."""
         theirs = VerifyKey(bytes.fromhex(self.keys[receiver])).to_curve25519_public_key()
         shared = crypto_scalarmult(bytes(SigningKey(seed).to_curve25519_private_key()), bytes(theirs))
-        material = codec.U32.write(codec.VERSION) + shared + self.race + bytes([sender, receiver])
+        material = codec.U32.write(self.version) + shared + self.race + bytes([sender, receiver])
         contexts = "skidline link", "skidline link cipher"
         return LinkKey(*(blake3(material, derive_key_context=context).digest() for context in contexts))
 

@@ -11,7 +11,7 @@ from .record import SECOND, Record, only
 
 NETWORK = {"region": [0] * 8, "delay_ms": [[20]], "jitter_ms": 10, "loss": 0.02, "duplicate": 0.02, "corrupt": 0.01}
 
-IDLE_STRIKE = {"strike": {"after": 0, "out": 0, "kept": 0, "short": 0}}
+IDLE_STRIKE = {"strike_out": {"after": 0, "out": 0, "kept": 0, "short": 0}}
 
 
 def scenario(name, seconds, *faults):
@@ -476,16 +476,10 @@ WIRE = [
     (wire.one_ruling_is_decided, rival_start),
     (wire.only_admitted_lives_sign, resight("run", lambda s: s.body["term"] == 1, t=0)),
     (wire.only_admitted_lives_sign, resight("checkpoint", life="00000000")),
-<<<<<<< HEAD
-    (wire.only_admitted_lives_sign, resight("presence", body={"count": 1}, life="00000000")),
-    (wire.only_admitted_lives_sign, miss_the_start("checkpoint")),
-    (wire.only_admitted_lives_sign, miss_the_start("vote", life="00000000")),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    (wire.only_admitted_lives_sign, resight("presence", lambda s: s.body["count"], life="00000000")),
-=======
     (wire.only_admitted_lives_sign, presence_of_a_stranger),
     (wire.only_admitted_lives_sign, vote_of_a_replaced_life),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    (wire.only_admitted_lives_sign, miss_the_start("checkpoint")),
+    (wire.only_admitted_lives_sign, miss_the_start("vote", life="00000000")),
     (wire.nobody_signs_twice, resight("checkpoint", body={"height": 9})),
     (wire.nobody_signs_twice, rival_start),
     (wire.settled_inputs_are_the_signed_ones, second_input),
@@ -520,25 +514,12 @@ def changed(good, spoil):
 def unnoticed_on_the_wire(good):
     yield from (f"nothing spoils {check.__name__}" for check in set(wire.CHECKS) - {check for check, _ in WIRE})
     for number, (check, spoil) in enumerate(WIRE):
-<<<<<<< HEAD
-        if not any(check(changed(good, spoil))):
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        seen = copy.copy(good)
-        kept = {name: value for name, value in vars(good).items() if name not in ("ballots", "decisions", "roll")}
-        seen.__dict__ = {name: copy.copy(value) for name, value in kept.items()}
-        spoil(seen)
-        if not any(check(seen)):
-=======
-        seen = copy.copy(good)
-        kept = {name: value for name, value in vars(good).items() if name not in ("ballots", "decisions", "roll")}
-        seen.__dict__ = {name: copy.copy(value) for name, value in kept.items()}
         try:
-            spoil(seen)
+            seen = changed(good, spoil)
         except StopIteration:
             yield f"the race has nothing to make spoiled record {number} from"
             continue
         if not any(check(seen)):
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             yield f"{check.__name__} passed spoiled record {number}"
     if any(wire.only_admitted_lives_sign(changed(good, miss_the_start("vote")))):
         yield "only_admitted_lives_sign refused a latecomer's vote"

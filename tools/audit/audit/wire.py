@@ -225,12 +225,7 @@ def one_ruling_is_decided(wire):
 
 
 def is_a_latecomer(wire: Wire, seat: int, life: str, height: int) -> bool:
-<<<<<<< HEAD
-    """Whether that is the roster's life, of a seat that has had no term. It may vote on rulings."""
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
     """Whether that is the roster's life, of a seat that has had no term. It may vote on rulings, and needs no state."""
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     has_had_a_term = any(term.height <= height for term in wire.decisions[0].terms[seat])
     return wire.race.roster["first_lives"][seat][:8] == life and not has_had_a_term
 
