@@ -32,17 +32,11 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [redundancy](redundancy.md), [queues](queues.md), [scheduler](scheduler.md) | Second copies and relays, and what goes when a line is full. |
 | **Cost** | [upload](upload.md), [packing](packing.md), [cpu](cpu.md), [wake-ups and bytes](wake-ups-and-bytes.md), [deleted rules](deleted-rules.md), [density](density.md), [cold peers](cold-peers.md), [relay logins](relay-logins.md), [a tab's upload](tab-upload.md) | What a player pays, and what was saved. |
 | **For a studio** | [api](api.md), [own-game](own-game.md), [engines](engines.md) | The interface, its errors, and Bevy, C and C#. |
-<<<<<<< HEAD
-| | [nat](nat.md), [ports](ports.md), [disks](disks.md), [seat-lock](seat-lock.md) | Home routers, Windows and ARM, no disk on a race's threads, and one process in a seat. |
-| | [papers](papers.md) | A read error is never absence, and a paper that the disk has not taken is still handed in. |
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-| | [nat](nat.md), [ports](ports.md), [disks](disks.md), [seat-lock](seat-lock.md) | Home routers, Windows and ARM, no disk on a race's threads, and one process in a seat. |
-=======
 | | [own-races](own-races.md) | A `Player` traces by wrapping its game, and the workbench races any game as real processes. |
 | | [desyncs](desyncs.md) | Keep a budget of states between checkpoints, so that a folder shows the first wrong frame. |
 | | [responsive](responsive.md) | A preset with no input delay, and effects that are matched by number and not by frame. |
 | | [nat](nat.md), [lost-paths](lost-paths.md), [ports](ports.md), [disks](disks.md), [seat-lock](seat-lock.md) | Home routers, two aborts in QUIC, Windows and ARM, no disk on a race's threads, and one process in a seat. |
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+| | [papers](papers.md) | A read error is never absence, and a paper that the disk has not taken is still handed in. |
 | | [replays](replays.md), [window](window.md) | Replays, the report and the game's window. |
 | | [encryption](encryption.md), [ice](ice.md), [transports](transports.md) | A cipher whose nonce follows from the datagram, and a transport that costs what plain UDP does. |
 | | [party](party.md) | Every seat signs the call and shows its share of the seed in one step. No promise rests on who hosts. |
@@ -78,18 +72,6 @@ the design moves on, so its figures are those of the commits that it names. [doc
 
 ## Records of what was measured or attacked
 
-<<<<<<< HEAD
-[unreleased](unreleased.md) names work that is only in the history. [version-6](version-6.md), [when-a-leaver-may-go](when-a-leaver-may-go.md), [one-more-word](one-more-word.md), [detours](detours.md) and [sticks](sticks.md) are behind version 6's fixes.
-The promises were checked [on 9ac88b22](promises-on-9ac88b22.md), [on efde7019](promises-on-efde7019.md), [on 8093685b](promises-on-8093685b.md), [on 5b4cea25](promises-on-5b4cea25.md), and [before that](promises-past-runs.md).
-
-[attacks-on-version-5](attacks-on-version-5.md), [second-reading-of-version-5](second-reading-of-version-5.md) and [promises-on-version-5](promises-on-version-5.md) are checks of that version by those who wrote none of it.
-[bugs](bugs/README.md) has every known bug, fixed or open. [last-searches](last-searches.md) is what the long searches found before those fixes. [attacks-on-the-argument](attacks-on-the-argument.md), [attacks-on-the-services](attacks-on-the-services.md), [audit](audit.md) and [mutants](mutants.md) are the work of
-people or tools that had no part in the design. [separate-machines](separate-machines.md), [ggrs](ggrs.md) and [baseline](baseline.md) are comparisons.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-[attacks-on-version-5](attacks-on-version-5.md), [second-reading-of-version-5](second-reading-of-version-5.md) and [promises-on-version-5](promises-on-version-5.md) are checks of that version by those who wrote none of it.
-[bugs](bugs/README.md) has every known bug, fixed or open. [last-searches](last-searches.md) is what the long searches found before those fixes. [attacks-on-the-argument](attacks-on-the-argument.md), [attacks-on-the-services](attacks-on-the-services.md), [audit](audit.md) and [mutants](mutants.md) are the work of
-people or tools that had no part in the design. [separate-machines](separate-machines.md), [ggrs](ggrs.md) and [baseline](baseline.md) are comparisons.
-=======
 | page | what it has |
 |---|---|
 | [bugs](bugs/README.md) | Every known bug, fixed or open. |
@@ -104,9 +86,12 @@ people or tools that had no part in the design. [separate-machines](separate-mac
 | [promises-on-every-transport](promises-on-every-transport.md), [promises-past-verdicts](promises-past-verdicts.md) | The same among 2 to 12, over iroh, ICE and TURN too, and the verdicts from before that. |
 | [promises-with-the-new-time-out](promises-with-the-new-time-out.md) | The same on an overloaded machine, after the mends of the time-out and the cup. |
 | [promises-of-the-league](promises-of-the-league.md) | The same for the league, its upgrade and its stack. |
+| [where-the-time-goes](where-the-time-goes.md) | Real clients on 139 machines: each phase beside its limit, and what breaks first. |
 | [separate-machines](separate-machines.md), [ggrs](ggrs.md), [baseline](baseline.md) | Comparisons. |
 | [final-figures](final-figures.md) | The simulated figures on a fresh seed, beside version 4 and GGRS. |
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+| [promises-on-9ac88b22](promises-on-9ac88b22.md), [promises-on-efde7019](promises-on-efde7019.md), [promises-on-8093685b](promises-on-8093685b.md), [promises-on-5b4cea25](promises-on-5b4cea25.md), [promises-past-runs](promises-past-runs.md) | The promises, checked on the releases of versions 5 and 6. |
+| [version-6](version-6.md), [when-a-leaver-may-go](when-a-leaver-may-go.md), [one-more-word](one-more-word.md), [detours](detours.md), [sticks](sticks.md) | What is behind the fixes of version 6. |
+| [unreleased](unreleased.md) | Work that is only in the history. |
 
 ## Decisions that were replaced
 

@@ -1,4 +1,3 @@
-<<<<<<< HEAD
 # Aborts in QUIC's library
 
 ## The problem
@@ -42,11 +41,8 @@ No setting and no guard avoids the fifth, and there will be a sixth. What aborts
 
 It is an odd use of unwinding, and can go once `noq` recovers its own locks. The test would show a Rust in which it no longer works. It has been run only on Linux.
 A panic in the task that reads the sockets for all connections would leave the process alive and cut off. None is known.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-# Two aborts in QUIC's library, and the guard against both
 
-## The problem
+## The first mend, which kept fewer acknowledgements
 
 `heavy_loss_as_connections_open_aborts_nobody` failed in 2 of 24 runs, after the mend in [promises-with-holders.md](promises-with-holders.md) had passed 3 of 3. Three runs were too few.
 noq panics with its lock held, and again in a destructor, so the whole process aborts.
@@ -56,7 +52,7 @@ Lobbies open too few connections to study this. `.ci/heavy-loss` opens 396 among
 1. **A late confirmation.** iroh moves to a better path as soon as the client has its keys, and closes the first. If `HANDSHAKE_DONE` was lost, it may come again after the first path's state has been dropped, and noq expects that state. About 12 connections of 396 lose their first path so early.
 2. **No path left.** Each end may close a path that is not its last, and between them close all. noq keeps such a connection for a while, and then asks for the shortest round trip of no paths. It asks only if fewer acknowledgements are configured, as [ours are](nat.md#fewer-acknowledgements).
 
-## Options
+### Options
 
 | | runs that aborted |
 |---|--:|
@@ -70,13 +66,12 @@ Not built:
 - **The usual acknowledgements.** That ends the second cause alone, for about 110 kbit/s on far links.
 - **Waiting for the confirmation before a dial returns.** It prevents nothing, and adds a round trip to every return from an outage.
 
-## What it costs
+### What it costs
 
 At 30% loss about 3% of new connections are dialled again. A guest knocks again, as it does after silence. The guard wakes only when a path changes.
 It has three probe timeouts in which to act, on the same thread as the connection. If noq mends both, delete `path_guard.rs` and keep the test.
 
-## The suites, with the guard
+### The suites, with the guard
 
 `.ci/strangers` passed 5 of 5 runs. `.ci/nat` passed 5 of 10, on 8 cores that it shared with that suite and, in all but the first run, with compilers. Its failures were league races that did not start in time, and races that stalled for 80% or more of theirs.
 `ice_lossy` failed twice there, and then passed 96 of 96, sixteen at once on the same cores with no other suite. So starvation is the likely cause. The other five tests that failed were not repeated singly.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)

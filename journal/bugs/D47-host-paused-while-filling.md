@@ -12,16 +12,7 @@ A lost connection freed a guest's seat, and by then the lobby let no new person 
 A person who is lost at that stage is let in again, and the start waits until 15 s after the host asked for it.
 That wait ran on while the host was paused, so one of over 13 s still lost the guests. A host that has not run for 3 s now waits afresh.
 
-<<<<<<< HEAD
 A bot gives up after 30 s, which a pause and the fresh wait can outlast. A host that was left alone then exited with "a roster needs 2 to 8 keys". It now gathers again, and starts new bots. One who still has a guest races without them.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-## What is left
-A bot gives up after 30 s, which a pause and the fresh wait can outlast. The race then has no bots, and a host that is left alone exits with "a roster needs 2 to 8 keys".
-To gather again, every machine would have to start its bots anew. That was not tried. `a_host_that_is_left_alone_deals_no_card` is expected to fail.
-=======
-## What is left
-A bot gives up after 30 s, which a pause and the fresh wait can outlast. The race then has no bots. A host that is left alone gathers anew, and starts new ones: `a_host_that_is_left_alone_deals_no_card`.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 ## Tests
 `a_person_who_does_not_come_back_is_not_on_the_card` and `a_person_whose_connection_is_lost_while_bots_take_their_seats_is_let_in_again` in `crates/lobby/src/room/tests.rs`.

@@ -1,12 +1,6 @@
 # D58. Seats were removed when their relay was down for 8 s behind a port forwarder
 
-<<<<<<< HEAD
 **State:** fixed in a race. A lobby still backs off behind a front that answers in the relay's place. **Found by:** a tester.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-**State:** fixed in part: for a front that hangs up, and not for one that answers in the relay's place, or holds the call. **Found by:** a tester.
-=======
-**State:** fixed in part: for a front that hangs up or holds the call, and not for one that answers in the relay's place. **Found by:** a tester.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 ## How it showed
 [D54](D54-a-cut-behind-the-relay.md) again, in 4 races of 4, with a forwarder that takes each call and closes it while the relay is down.
@@ -20,18 +14,10 @@ Until the first byte of an answer has come, the proxy keeps what iroh has said, 
 A second tester had a forwarder take the call and hold it. The proxy then waited 10 s for that one. With the relay down for 7.5 s, seats were removed in 6 races of 6 at 60 to 75 ms, and in none of 9 when nearer.
 After a second with no answer it now makes more calls beside the first, at the same pace, and takes whichever answers. To hang up on the first would never let a far or slow relay answer.
 
-<<<<<<< HEAD
 A front that answers is gone round by a [detour](../detours.md), which dials four times a second whatever it is told. `a_seat_outlasts_an_outage_behind_a_front_that_answers` in `.ci/strangers` shows that.
 
 ## Still open
 A lobby has no detours. A front that ends TLS itself, and says 502, has answered. The proxy can't read that, and iroh backs off as before, by a rule that has no setting. None of these was built:
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-A second tester had a forwarder take the call and hold it. The proxy then waits 10 s for that one. With the relay down for 7.5 s, seats were removed in 6 races of 6 at 60 to 75 ms, and in none of 9 when nearer.
-That takes several calls at once, which was not tried. Its test is beside the other, and is expected to fail too.
-=======
-## Still open
-A front that ends TLS itself, and says 502, has answered. The proxy can't read that, and iroh backs off as before, by a rule that has no setting. None of these was built:
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 | option | why not |
 |---|---|

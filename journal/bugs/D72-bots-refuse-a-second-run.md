@@ -12,16 +12,7 @@ It took any league in that folder for one that it must not touch.
 An earlier league of bots moves to `earlier-N/`, as an earlier run of `race` does (`trials/bots/earlier.rs`). Its database is first closed, so that it is whole in one file.
 It still refuses a league that is not one of bots, and one that is being served.
 
-<<<<<<< HEAD
 A trial also holds a lock on `bots.lock`, since its league may be down on purpose. And it makes its first bot's log before its league, so one that is killed early is known for what it is.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-## What is left
-A running `--trouble outage` trial is moved aside too while its league is down, and may then not end. That takes two real trials at just that moment, and has no test.
-A run that was killed before any bot had a log is taken for another league, and refused.
-=======
-## What is left
-A run that was killed before any bot had a log is taken for another league, and refused.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 ## Tests
 `a_trial_keeps_its_folder_while_it_runs_and_no_longer`, and `a_league_of_bots_moves_aside_whole_unless_it_runs_and_no_other_does` in `crates/league/src/trials/bots/earlier/tests.rs`. `.ci/league` runs the command twice in one folder, and the second run fails on the code from before the fix.

@@ -22,7 +22,6 @@ A new process now needs only the usual 6 beats if the seat has already kept in t
 A server of a false piece is no longer told that a snapshot is needed. In 8 races the seat was then back in 5.9 s in the median, where 12 took 14.6 s before. With no bad snapshots it is 5.5 s.
 This stops only a cheater that answers what it is asked. One that fills the line unasked is a flood, which no program can stop: [X9](X-no-fix.md).
 
-<<<<<<< HEAD
 ## Fixed later
 - `put-out-once-at-180-ms`, from the search: a seat is 183 ms from three of seven, and right at the allowance from three more, so it takes no extra delay. It is put out by its budget and stays out, on 38 seeds of 40. Since [R640](R640-just-too-far.md) it gets back, on 20 of 20.
   In `put-out-once-at-174-ms`, also from the search, such a seat took a delay only after 5 s on the bench, on 2 seeds of 8. That is mended, since a seat that is out goes by its usual round trips.
@@ -30,19 +29,6 @@ This stops only a cheater that answers what it is asked. One that fills the line
 
 ## Still open
 - `probation-on-a-far-clumpy-line`: at 165 to 187 ms one way, with clumps, the most extra delay is not enough for the deadline of its probation, which lasts for 16 s. It shows on 10 seeds of 200, and its test tries them until one does. To ask less of it there cleared both of those among the first 40, but that deadline is what it would race under, so its inputs would be dropped instead.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-## Still open
-- `put-out-once-at-180-ms`, from the search: a seat is 183 ms from three of seven, and right at the allowance from three more, so it takes no extra delay. It is put out by its budget and stays out, on 38 seeds of 40.
-  In `put-out-once-at-174-ms`, also from the search, such a seat took a delay only after 5 s on the bench, on 2 seeds of 8. That is mended, since a seat that is out goes by its usual round trips.
-- `slow-catch-up-on-a-narrow-line`: a seat loads a snapshot only when it is two intervals behind. With an interval of 6 s it fetches 13 s of inputs over 600 kbit/s instead, and is back after 5.6 s or more. With the default interval it is in time.
-- `probation-on-a-far-clumpy-line`: at 165 to 187 ms one way, with clumps, the most extra delay is not enough for the deadline of its probation, which lasts for 16 s. It shows on 10 seeds of 200, and its test tries them until one does. To ask less of it there cleared both of those among the first 40, but that deadline is what it would race under, so its inputs would be dropped instead.
-=======
-In `put-out-once-at-174-ms` and `put-out-once-at-180-ms` a seat that is just beyond the allowance from most took no extra delay, and stayed out. Both are [mended](../deleted-rules.md).
-
-## Still open
-- `slow-catch-up-on-a-narrow-line`: a seat loads a snapshot only when it is two intervals behind. With an interval of 6 s it fetches 13 s of inputs over 600 kbit/s instead, and is back after 5.6 s or more. With the default interval it is in time.
-- `probation-on-a-far-clumpy-line`: at 165 to 187 ms one way, with clumps, the most extra delay is not enough for the deadline of its probation, which lasts for 16 s. It showed on 10 seeds of 200, and on none since a seat may take [more extra delay](../full-lines.md) than its jurors ask for. It is now a row. To ask less of it there cleared both of those among the first 40, but that deadline is what it would race under, so its inputs would be dropped instead.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 ## Tests
 The R7 rows of `crates/lab/tests/bugs/table.rs`. Also `a_server_of_a_false_piece_is_no_longer_told_that_a_snapshot_is_needed` in `crates/sync/src/node/tests/recover.rs`. The open ones are in `crates/lab/tests/bugs/known_issues.rs`.

@@ -1,7 +1,7 @@
 # The bugs
 
 One page for each: how it showed, what caused it, what was done, which test shows it, and what that cost. An open one has a test that is expected to fail, and a line in
-[the known issues](../../README.md#known-issues). [X](X-no-fix.md) has those with no fix. [costs](costs.md) measures all the fixes together, and [races](races.md) gives each simulated race before and after.
+[the known issues](../../docs/known-issues.md). [X](X-no-fix.md) has those with no fix. [costs](costs.md) measures all the fixes together, and [races](races.md) gives each simulated race before and after.
 
 ## A race gives a wrong answer
 
@@ -128,13 +128,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D55. The bots of a player who hid by a guess left a note that it had chosen to](D55-bots-note-a-guess.md) | fixed | None |
 | [D56. The C example could not find a result that a later race had moved aside](D56-already-over-but-where.md) | fixed | None |
 | [D57. A native seat on WebRTC was removed when its router changed address, or its TURN server restarted](D57-stun-and-turn-are-never-renewed.md) | fixed | Up to three small requests to each server every 2 s, while a seat is missing or a spectator is being linked |
-<<<<<<< HEAD
 | [D58. Seats were removed when their relay was down for 8 s behind a port forwarder](D58-a-relay-behind-a-front.md) | fixed in a race. A lobby still backs off behind a front that answers in the relay's place | Four calls a second to such a front, for each connection that iroh wants |
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-| [D58. Seats were removed when their relay was down for 8 s behind a port forwarder](D58-a-relay-behind-a-front.md) | fixed in part: for a front that hangs up, and not for one that answers in the relay's place, or holds the call | Four calls a second to such a front, for each connection that iroh wants |
-=======
-| [D58. Seats were removed when their relay was down for 8 s behind a port forwarder](D58-a-relay-behind-a-front.md) | fixed in part: for a front that hangs up or holds the call, and not for one that answers in the relay's place | Four calls a second to such a front, for each connection that iroh wants |
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 | [D59. A tab that hosted, and was hidden for a minute, lost all its guests](D59-a-hidden-host-tab.md) | fixed | One worker for each tab with a seat |
 | [D60. A relayed player was removed when its IPv6 stopped, though IPv4 worked throughout](D60-only-the-dead-address.md) | fixed | A sound connection that has been silent for 1.5 s is made anew if the relay's other address answers a quarter of a second sooner |
 | [D61. A spectator that waited for a race, and was paused for a minute, gave up as it woke](D61-a-paused-follower-gives-up.md) | fixed | A follower that is seldom run, as in a hidden tab, takes longer to give up |
@@ -143,28 +137,12 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D71. `fleet gather` dropped one of two records of a seat](D71-gather-drops-a-record.md) | fixed | Such a race can't be gathered whole |
 | [D72. `league bots --out` refused to run twice in one folder](D72-bots-refuse-a-second-run.md) | fixed | None |
 | [D80. A key that `roster --out` replaced was kept readable by all](D80-a-kept-key-is-readable.md) | fixed | None |
-<<<<<<< HEAD
 | [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed | A host, a feed or a follower that hears nothing sends one short letter a second |
 | [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed | None |
 | [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed in part: for one who hides | The two can't race together, not even one who hides only because its disk says nothing ([D7](D7-rejoin-reveals-address.md)) |
 | [D84. A lost punch leaves a link on the relay for a minute](D84-a-lost-punch.md) | fixed |  |
 | [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed | One who comes back under another name, or mistypes it, is told that the race has started, and must try again in time |
 | [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | fixed in part: for a server that refuses calls at once, or whose front answers for it | In Firefox, one `HEAD` request for each endpoint, and two a second in a long outage |
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-| [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed | One short letter a second from an idle host, feed or follower. After 10 s with no introducer, guests by the link are out until it is back |
-| [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed in part: once the copy is closed | None |
-| [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed in part: for one who hides | One who hides can't race with a guest by the link |
-| [D84. A lost punch leaves a link on the relay for a minute](D84-a-lost-punch.md) | open |  |
-| [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed, but for a seat with no name or no card | A rejoin under another name is refused |
-| [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | fixed in part: for a server that refuses calls at once | In Firefox, one HTTP request for each endpoint, and two a second in a long outage |
-=======
-| [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed | One short letter a second from an idle host, feed or follower. After 10 s with no introducer, guests by the link are out until it is back |
-| [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed in part: once the copy is closed | None |
-| [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed in part: for one who hides | One who hides can't race with a guest by the link |
-| [D84. A lost punch leaves a link on the relay for a minute](D84-a-lost-punch.md) | fixed | Six more rounds of probes in a race that has a relayed link |
-| [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed, but for a seat with no name or no card | A rejoin under another name is refused |
-| [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | fixed in part: for a server that refuses calls at once | In Firefox, one HTTP request for each endpoint, and two a second in a long outage |
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 | [D87. A host whose tab has long been hidden loses its guests if its address changes](D87-a-hidden-host-moves.md) | fixed | One more turn of the switchboard a second |
 | [D90. While a game hung, a stranger's junk filled its memory](D90-junk-fills-a-hung-games-memory.md) | fixed | A short lock between a player's two threads |
 | [D100. The page loses results, and saves replays that don't play](D100-the-page-loses-results.md) | fixed | The page runs the race once more at the finish, on its own thread |
@@ -353,13 +331,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R7. The bench keeps an honest seat out for too long](R7-kept-on-the-bench.md) | fixed in part | A cheater with a lag switch looks like a line with outages, so it now gets a new chance every 4 s, where that was 16 s and then 64 |
 | [R8. A steady seat lost an input, or was put out](R8-steady-seat-put-out.md) | fixed in part | A few more bytes for a second after each return |
 | [R9. Three of four can't start](R9-three-of-four-can-not-start.md) | fixed | None |
-<<<<<<< HEAD
-| [R10. A full uplink now stalls the race](R10-full-uplinks-stall.md) | open | None |
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-| [R10. A full uplink now stalls the race](R10-full-uplinks-stall.md) | open |  |
-=======
 | [R10. A full uplink now stalls the race](R10-full-uplinks-stall.md) | fixed in part | About 10 kbit/s on a thin or busy line |
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 | [R20. Eight seats were alive, and the race stood for good](R20-halt-that-nobody-can-reach.md) | fixed | A peer whose game hitches stops being a witness half a second sooner |
 | [R22. A new process that never heard a quorum can't help to strike](R22-new-process-may-not-halt.md) | open |  |
 | [R23. Two hung games and a restart left five with no result](R23-hung-games-and-a-restart.md) | fixed | A hung game's process can stay for longer: until the log has removed it |
@@ -378,20 +350,12 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R39. A winner who closed the game at the line threw the result away](R39-the-winner-closes-the-game.md) | fixed | If all leave after somebody has crossed, the last stays for the game's run-out |
 | [R46. Leavers took the record of their removal away with them](R46-leavers-go-with-their-record.md) | fixed | If everyone who stays dies just then, leaving takes 11 s more |
 | [R47. Seats that restarted together split the vote on who comes in first](R47-restarts-together-split-the-vote.md) | fixed | A liar can split one more first round |
-<<<<<<< HEAD
 | [R48. A race can be held up with no seat named](R48-held-up-by-nobody.md) | fixed | A game that shows its own words for `Undecided` needs some for `Stuck` |
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-| [R48. A race can be held up with no seat named](R48-held-up-by-nobody.md) | open |  |
-=======
-| [R48. A race can be held up with no seat named](R48-held-up-by-nobody.md) | fixed | None |
-| [R90. A split vote let restarts in turn use up the quorum](../restarts-in-turn.md) | fixed | None |
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 | [R60. A seat that restarted in a long standstill recorded no standings](R60-a-restart-in-a-standstill-records-nothing.md) | fixed, but for standings in which a member is out | None |
-<<<<<<< HEAD
 | [R80. A sleeper that quits as it wakes denies the result](R80-a-leaver-that-may-have-given-up.md) | fixed | The rest hear of that leave a fetch later |
 | [R81. After a long fetch, a player never races again](R81-a-long-fetch-never-ends.md) | fixed | A peer keeps the inputs and rolls of as long as its fetch took, and a minute more at most |
-| [R82. Leaving can block a game for over a minute](R82-a-minute-before-a-still-screen.md) | open | None |
-| [R90. Restarts a second apart can use up the quorum](R90-restarts-in-turn.md) | open | None |
+| [R82. Leaving can block a game for over a minute](R82-a-minute-before-a-still-screen.md) | fixed | A rival who is back after its window may find the other gone |
+| [R90. Restarts a second apart can use up the quorum](R90-restarts-in-turn.md) | fixed | None |
 | [R227. One polite leave in a cut of 50 s costs everyone the result](R227-a-leave-in-a-long-cut.md) | fixed | After such a wait a leaver stays until its removal is recorded |
 | [R228. A leaver is let go on the strength of a seat that can't vote](R228-a-leave-beside-a-deaf-seat.md) | fixed | A new value of a mark, in version 6 |
 | [R229. A finished duel has no result if the winner leaves in the loser's hitch](R229-a-leave-in-the-losers-hitch.md) | fixed | A leaver whose game has hung for good stays for as long as another leaver does, which is a minute if both have hung |
@@ -444,12 +408,6 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R1006. One leave and one glitch leave three with no result](R1006-a-glitch-beside-a-leaver-that-is-out.md) | fixed | None |
 | [R1007. A removed seat that is launched again after the result is not told](R1007-a-removed-seat-is-launched-too-late.md) | open | None |
 | [R1008. A duellist whose game refreshes once a second loses the result](R1008-a-slow-display-passes-for-hitches.md) | fixed | Three hitches in one slow rerun end a duellist's reruns, as a busy machine does (W24) |
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-| [R80. A sleeper that quit as it woke denied the result](R80-a-leaver-that-may-have-given-up.md) | fixed | The rest hear of that leave a fetch later |
-| [R81. After a long fetch, a player fetched again for ever](R81-a-long-fetch-never-ends.md) | fixed | The rolls of as long as the fetch took, in memory |
-| [R82. A deserted duellist could not leave for a minute](R82-a-minute-before-a-still-screen.md) | fixed | A rival who is back after its window may find the other gone |
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 ## The checks
 

@@ -1,12 +1,6 @@
 # W19. A process that had been replaced took the seat back
 
-<<<<<<< HEAD
 **State:** fixed, unless the second launch is still heard after it has been admitted. **Found by:** a tester, and a review.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-**State:** fixed, but for a second launch on another machine, or beside a frozen game, while the seat is out or in a blip. **Found by:** a tester, and a review.
-=======
-**State:** fixed, but for a second launch on another machine, or beside a frozen game, while the seat is out or in a blip. That is in the threat model. **Found by:** a tester, and a review.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 ## How it showed
 A player was paused, launched again, and raced on. The old process woke. At the new one's first blip the log admitted the old one again, and closing that ranked the player last.
@@ -66,14 +60,10 @@ The same tester had the first process stop up to 0.35 s before the close, and th
 Going by a `Presence`'s `due` would not do: a liar that is a new process's only link can tell it any frame. To demand only that a voter hears the life lets a liar show one to each leader alone, and so block every ruling. So later leaders put such an admission last.
 When the first leader did too, `restarts-between-two-standstills` left two seats out on 2 seeds of 40.
 
-<<<<<<< HEAD
 At first a process that had asked again still ended as soon as its successor was heard. A tester had the successor come back just then: the request was granted, and both ended, in 6 of 6. It now falls silent and stays (`one_of_them_races_on_if_the_successor_is_back_just_as_the_first_asks`). In 17 real races nobody was then removed. In 5 of them both processes listened, and the seat raced again only after 6 to 7 s (`the_seat_then_races_again_within_five_seconds` is expected to fail).
 
 What is left: a second launch that is heard after its admission is the player's process. If it dies then, that is a crash, and if it was closed politely, a leave. And one liar that reports hearing a dead successor makes the first process end, as it did before.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-What is left can't be refused. A launch that asks while its seat is out, or in a blip, looks just like an honest restart, and may die at any moment before the ruling. Only the first process could mend that, by asking again when its successor stays silent,
-and it can't tell a dead successor from one in a blip, which is how this bug began.
-=======
+
 ## Why no voter can refuse
 Take two runs in which a seat's stream stops, and a new life with its key asks for the next term.
 
@@ -84,8 +74,3 @@ Take two runs in which a seat's stream stops, and a new life with its key asks f
 
 Every voter gets the same datagrams at the same times in both, until it has precommitted. So a rule that admits in A admits in B. A longer wait only moves the moment, and a lock can't span machines that share nothing.
 Once the ruling is made the first process must not sign, since *one life votes*. The two tests that are expected to fail are run B, and it takes the player's own key.
-
-That leaves what the first process does next. It could stay, and ask again if its successor is silent. But it can't tell B from a run in which the player has moved to the second machine, whose line is down for some seconds.
-There it would take the seat from the player, which is how this bug began. To undo that in turn, a racing process would have to yield to a request that only its rivals can show it. That was not built or disproved.
-It ends instead, and says why at once, which leaves its player the window in which to launch again.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)

@@ -49,13 +49,7 @@ These are medians of 4 such duels.
 From 2 ms there is only the first rerun, which is what stalls the last row.
 
 With 7 ms, one glitch among three now suspends its seat for about 4 s, on a loaded machine with 2 ms too, and for 2 s with 4.9 ms at 30 Hz and a state of 40 kB. With 7 ms a seat that stays divergent is suspended where it was removed, and in 8 of 8 was not removed in the 15 s that were left. All had a result.
-<<<<<<< HEAD
 `glitch-with-slow-physics-among-three` shows the first, and is expected to fail. The second is fixed (`divergent-with-slow-physics-among-three`). The seat took every repair to be pressing, and played again from its last sound state, ever further behind. One that is out now fetches, and so casts the two wrong votes that remove it.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-`glitch-with-slow-physics-among-three` and `divergent-with-slow-physics-among-three` show those two, and are expected to fail.
-=======
-`glitch-with-slow-physics-among-three` and `divergent-with-slow-physics-among-three` show those two. The first is expected to fail. The second is removed on 20 seeds of 20 since a wrong state is disowned at once (below).
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 Beside a liar that never votes, 1 ms of physics is enough to suspend a seat for one glitch: 4 of 4 real races, and none before. A tester found that last, and it is not traced. `a-slow-repair-beside-a-liar-of-three` is expected to fail.
 
 ## What failed
