@@ -38,25 +38,13 @@ pub use chore::unless_stuck;
 pub use clock::now;
 pub use closing::Closing;
 pub use data_folder::{DataFolder, Saved};
-<<<<<<< HEAD
-pub use durable::{keep_earlier, save_result, write_durably, write_output};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub use durable::{keep_earlier, save_result, write_durably};
-=======
 pub use desync::{Desync, DesyncError, Finding, find_desync, paths_in};
-pub use durable::{keep_earlier, save_result, write_durably};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+pub use durable::{keep_earlier, save_result, write_durably, write_output};
 pub use file_error::FileError;
 pub use folder_lock::lock_folder;
 pub use join::JoinError;
-<<<<<<< HEAD
 pub use keys::{create_key, fresh_key, fresh_life, read_key, read_or_create_key};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub use keys::{create_key, fresh_key, fresh_life, read_key};
-=======
-pub use keys::{create_key, fresh_key, fresh_life, read_key};
 pub use leavers::Leavers;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 pub use lives::{draw_first_life, with_own_life};
 pub use lookup::{if_there, is_there, list_folder};
 pub use peer::{Endpoint, Peer};

@@ -70,6 +70,7 @@ fn offer(
     gives_up: impl Fn() -> bool,
     mut observer: impl FnMut(&Node),
 ) -> io::Result<()> {
+    transport.introduce(node.roster());
     while !gives_up() {
         let mut homes = Vec::new();
         transport.receive(|it| {

@@ -17,15 +17,19 @@ pub enum RaceFile {
     Replay,
     /// The [rulings](skidline_sync::Rulings) that the replay needs, if there is no result.
     Rulings,
-    /// A state of a [divergence](skidline_sync::Divergence).
+    /// A state of a [divergence](skidline_sync::Divergence), its footage, or the rulings that go with that.
     Divergence,
+    /// The seat's [record](skidline_sync::Node::holdup_record) of a race that is held up, and may yet go on.
+    Holdup,
+    /// The [trace](crate::DataFolder::with_trace).
+    Trace,
 }
 
 impl RaceFile {
     /// Every kind.
-    pub const ALL: [RaceFile; 6] = {
+    pub const ALL: [RaceFile; 8] = {
         use RaceFile::*;
-        [Result, Abandonment, Proof, Replay, Rulings, Divergence]
+        [Result, Abandonment, Proof, Replay, Rulings, Divergence, Holdup, Trace]
     };
 
     /// Its name in a data folder. That of a diverged state goes on with the frame, and whose it is.
@@ -37,6 +41,8 @@ impl RaceFile {
             RaceFile::Replay => "inputs.replay",
             RaceFile::Rulings => "rulings.json",
             RaceFile::Divergence => "diverged-",
+            RaceFile::Holdup => "held-up.json",
+            RaceFile::Trace => "trace.jsonl",
         }
     }
 
@@ -44,7 +50,11 @@ impl RaceFile {
     pub fn is_paper(self) -> bool {
         match self {
             RaceFile::Result | RaceFile::Abandonment | RaceFile::Proof => true,
-            RaceFile::Replay | RaceFile::Rulings | RaceFile::Divergence => false,
+            RaceFile::Replay
+            | RaceFile::Rulings
+            | RaceFile::Divergence
+            | RaceFile::Holdup
+            | RaceFile::Trace => false,
         }
     }
 

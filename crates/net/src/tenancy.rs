@@ -25,17 +25,7 @@ use skidline_sync::{
     Abandonment, Divergence, Footage, Frame, LateProof, RaceResult, Replay, Roster, Rulings,
 };
 
-<<<<<<< HEAD
 use crate::data_folder::{Owner, is_receipt};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::data_folder::{
-    ABANDONMENT, DIVERGED, Owner, PROOF, REPLAY, RESULT, RULINGS, read_plain_file,
-};
-=======
-use crate::data_folder::{
-    ABANDONMENT, DIVERGED, HOLDUP, Owner, PROOF, REPLAY, RESULT, RULINGS, TRACE, read_plain_file,
-};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use crate::durable::{
     own_partial, sync_folder, sync_found, sync_name, write_durably, write_synced,
 };
@@ -109,23 +99,6 @@ impl Tenancy {
     /// Stores `record`, unless its seat has one there that reaches as far. A process that
     /// restarts into a race with no quorum may be handed the same evidence, but did not see who went.
     pub fn save_abandonment(&self, record: &Abandonment) -> io::Result<()> {
-<<<<<<< HEAD
-        let signed = |it: &Abandonment| {
-            it.verify(&self.roster).ok().map(|it| (it.account.seat, it.progress()))
-        };
-        self.store(DataFolder::abandonment_path, record.to_json().as_bytes(), |found| {
-            match (Abandonment::from_json(found).ok().as_ref().and_then(signed), signed(record)) {
-                (Some(found), Some(new)) if found.0 == new.0 && found.1 >= new.1 => Found::Keep,
-                (Some(found), Some(new)) if found.0 == new.0 => Found::Replace,
-                _ => Found::MoveAside,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let progress = |it: &Abandonment| it.verify(&self.roster).ok().map(|it| it.progress());
-        self.store(DataFolder::abandonment_path, record.to_json().as_bytes(), |found| {
-            match Abandonment::from_json(found).ok().as_ref().and_then(progress) {
-                None => Found::MoveAside,
-                found if found >= progress(record) => Found::Keep,
-                Some(_) => Found::Replace,
-=======
         self.save_record(DataFolder::abandonment_path, record)
     }
 
@@ -138,13 +111,14 @@ impl Tenancy {
         path_in: fn(&DataFolder) -> PathBuf,
         record: &Abandonment,
     ) -> io::Result<()> {
-        let progress = |it: &Abandonment| it.verify(&self.roster).ok().map(|it| it.progress());
+        let signed = |it: &Abandonment| {
+            it.verify(&self.roster).ok().map(|it| (it.account.seat, it.progress()))
+        };
         self.store(path_in, record.to_json().as_bytes(), |found| {
-            match Abandonment::from_json(found).ok().as_ref().and_then(progress) {
-                None => Found::MoveAside,
-                found if found >= progress(record) => Found::Keep,
-                Some(_) => Found::Replace,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+            match (Abandonment::from_json(found).ok().as_ref().and_then(signed), signed(record)) {
+                (Some(found), Some(new)) if found.0 == new.0 && found.1 >= new.1 => Found::Keep,
+                (Some(found), Some(new)) if found.0 == new.0 => Found::Replace,
+                _ => Found::MoveAside,
             }
         })
     }
@@ -163,7 +137,15 @@ impl Tenancy {
 
     /// Stores `rulings`, unless as many are there. A race has one log, so the longer has all of the shorter.
     pub fn save_rulings(&self, rulings: &Rulings) -> io::Result<()> {
-        self.store(DataFolder::rulings_path, &serde_json::to_vec(rulings)?, |found| {
+        self.store_rulings(DataFolder::rulings_path, rulings)
+    }
+
+    fn store_rulings(
+        &self,
+        path_in: impl Fn(&DataFolder) -> PathBuf,
+        rulings: &Rulings,
+    ) -> io::Result<()> {
+        self.store(path_in, &serde_json::to_vec(rulings)?, |found| {
             match serde_json::from_str::<Rulings>(found) {
                 Ok(found) if found.height() >= rulings.height() => Found::Keep,
                 Ok(_) => Found::Replace,
@@ -173,19 +155,7 @@ impl Tenancy {
     }
 
     pub fn save_divergence(&self, divergence: &Divergence) -> io::Result<()> {
-<<<<<<< HEAD
-        let save = |whose, state: &[u8]| {
-            let path = |home: &DataFolder| home.divergence_path(divergence.frame, whose);
-            self.store(path, state, |_| Found::MoveAside)
-        };
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let save = |whose, state: &[u8]| {
-            let path = |home: &DataFolder| home.divergence_path(divergence.frame, whose);
-            self.store(path, state, |_| Found::Replace)
-        };
-=======
         let save = |whose, state: &[u8]| self.save_diverged(divergence.frame, whose, state);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         save("own", &divergence.own)?;
         divergence.certified.iter().try_for_each(|state| save("certified", state))
     }
@@ -197,13 +167,12 @@ impl Tenancy {
         rulings: Option<Rulings>,
     ) -> io::Result<()> {
         self.save_diverged(frame, "footage", &footage.to_file())?;
-        rulings
-            .iter()
-            .try_for_each(|it| self.save_diverged(frame, "rulings", &serde_json::to_vec(it)?))
+        let path = |home: &DataFolder| home.divergence_path(frame, "rulings");
+        rulings.iter().try_for_each(|it| self.store_rulings(path, it))
     }
 
     fn save_diverged(&self, frame: Frame, kind: &str, bytes: &[u8]) -> io::Result<()> {
-        self.store(|home| home.divergence_path(frame, kind), bytes, |_| Found::Replace)
+        self.store(|home| home.divergence_path(frame, kind), bytes, |_| Found::MoveAside)
     }
 
     /// Opens the replay that begins with `first_lines`, to go on from any earlier process in the same race.
@@ -225,8 +194,8 @@ impl Tenancy {
 
     /// Opens the trace, to go on from any earlier process in the same race.
     pub fn open_trace(&self) -> io::Result<File> {
-        self.at_home(|home| {
-            let file = skidline_trace::open_to_append(&home.trace_path())?;
+        self.at_home(|home, _| {
+            let file = skidline_trace::open_if_a_trace(&home.trace_path())?;
             self.still_has(home).map(|()| file)
         })
     }
@@ -263,24 +232,14 @@ impl Tenancy {
             // Another process of this race may have been stopped just before its rename. It must judge again.
             if is_there(&partial)? {
                 let rivals = files(home, is_partial)?.into_iter();
-<<<<<<< HEAD
-                let mut rivals =
-                    rivals.filter(|it| *it != partial && it.file_prefix() == path.file_prefix());
-                rivals.try_for_each(|it| {
-                    self.rescue(&it, says_more)?;
-                    unless_gone(fs::remove_file(it))
-                })?;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-                let mut rivals =
-                    rivals.filter(|it| *it != partial && it.file_prefix() == path.file_prefix());
-                rivals.try_for_each(|it| unless_gone(fs::remove_file(it)))?;
-=======
                 let name = path.as_os_str().as_encoded_bytes();
                 let mut rivals = rivals.filter(|it| {
                     *it != partial && it.as_os_str().as_encoded_bytes().starts_with(name)
                 });
-                rivals.try_for_each(|it| unless_gone(fs::remove_file(it)))?;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+                rivals.try_for_each(|it| {
+                    self.rescue(&it, says_more)?;
+                    unless_gone(fs::remove_file(it))
+                })?;
             }
             match read_unless_empty(&path)?.map(|it| judge(&it)) {
                 Some(Found::Keep) => {
@@ -383,42 +342,16 @@ fn files(folder: &DataFolder, has_name: fn(&Path) -> bool) -> io::Result<Vec<Pat
     Ok(files)
 }
 
-<<<<<<< HEAD
 fn is_of_a_race(path: &Path) -> bool {
     match RaceFile::of(path) {
         _ if is_receipt(path) => true,
         Some(RaceFile::Divergence) => !is_partial(path),
         kind => kind.is_some_and(|it| path.ends_with(it.name())),
     }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-fn is_of_a_race(name: &str) -> bool {
-    // A league's receipt goes with the paper that it is for.
-    [RESULT, ABANDONMENT, PROOF, REPLAY, RULINGS].contains(&name)
-        || name.ends_with(".receipt.json")
-        || name.starts_with(DIVERGED) && !is_partial(name)
-=======
-fn is_of_a_race(name: &str) -> bool {
-    // A league's receipt goes with the paper that it is for.
-    [RESULT, ABANDONMENT, HOLDUP, PROOF, REPLAY, RULINGS, TRACE].contains(&name)
-        || name.ends_with(".receipt.json")
-        || name.starts_with(DIVERGED) && !is_partial(name)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
-<<<<<<< HEAD
 fn is_partial(path: &Path) -> bool {
     RaceFile::of(path).is_some() && path.extension().is_some_and(|it| it == "partial")
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-fn is_partial(name: &str) -> bool {
-    name.ends_with(".partial")
-        && [RESULT, ABANDONMENT, PROOF, RULINGS, DIVERGED].iter().any(|it| name.starts_with(it))
-=======
-fn is_partial(name: &str) -> bool {
-    name.ends_with(".partial")
-        && [RESULT, ABANDONMENT, HOLDUP, PROOF, RULINGS, DIVERGED]
-            .iter()
-            .any(|it| name.starts_with(it))
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 fn claim(folder: DataFolder, roster: &Roster) -> io::Result<DataFolder> {

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use skidline_sync::{Footage, Frame, Replay, Roster, Rulings};
 
 use super::{DesyncError, Witness};
-use crate::data_folder::{DIVERGED, Owner, RESULT, RULINGS, read_plain_file};
-use crate::{DataFolder, FileError, RosterFile, parse_replay, read_text};
+use crate::data_folder::Owner;
+use crate::lookup::read_plain_file;
+use crate::{DataFolder, FileError, RaceFile, RosterFile, parse_replay, read_text};
 
 pub struct Files {
     pub roster: Roster,
@@ -29,7 +30,7 @@ impl Files {
             }
             paths_in(folder)?.iter().try_for_each(|path| files.take(folder, path))?;
         }
-        if files.rulings.is_empty() {
+        if files.rulings.height() == 0 {
             let problem = "it has no result and no rulings of this version";
             return Err(FileError::about("folder", first)(problem).into());
         }
@@ -38,18 +39,24 @@ impl Files {
 
     fn take(&mut self, folder: &Path, path: &Path) -> Result<(), FileError> {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        let read = || read_plain_file(path).map_err(FileError::about("file", path));
+        let read = || {
+            let bytes = read_plain_file(path).map_err(FileError::about("file", path))?;
+            bytes.ok_or_else(|| FileError::about("file", path)("it is not a plain file"))
+        };
         if name.ends_with(".replay") {
             self.replays.push(parse_replay(&read()?).map_err(FileError::about("replay", path))?);
-        } else if [RESULT, RULINGS, ".rulings"].iter().any(|it| name.ends_with(it)) {
+        } else if [RaceFile::Result.name(), RaceFile::Rulings.name(), ".rulings"]
+            .iter()
+            .any(|it| name.ends_with(it))
+        {
             // A result has its rulings under the same name.
             let json = read_text(path).map_err(FileError::about("file", path))?;
             let rulings: Rulings =
                 serde_json::from_str(&json).map_err(FileError::about("rulings in", path))?;
-            if rulings.len() > self.rulings.len() {
+            if rulings.height() > self.rulings.height() {
                 self.rulings = rulings;
             }
-        } else if let Some((seat, rest)) = name.split_once(DIVERGED)
+        } else if let Some((seat, rest)) = name.split_once(RaceFile::Divergence.name())
             && let Some((frame, kind)) = rest.split_once('.')
             && let Ok(frame) = frame.parse().map(Frame)
         {
@@ -83,8 +90,9 @@ impl Files {
 
 fn roster_in(folder: &Path) -> Result<Roster, FileError> {
     let (own, labs) = (DataFolder::new(folder).owner_path(), folder.join("roster.json"));
-    let has_own = paths_in(folder)?.contains(&own);
-    if !has_own && !labs.exists() {
+    let paths = paths_in(folder)?;
+    let has_own = paths.contains(&own);
+    if !has_own && !paths.contains(&labs) {
         let problem = "it has no race.json or roster.json: name the folder of one race";
         return Err(FileError::about("folder", folder)(problem));
     }
