@@ -6,18 +6,11 @@ use std::sync::Arc;
 use bevy_ecs::prelude::*;
 use skidline_sync::{Details, Event, Fields, Frame, Game, Input, Seat, Seats};
 
-<<<<<<< HEAD
 use crate::constants::Constants;
+use crate::effects::Tellers;
 use crate::scoreboard::Scoreboard;
 use crate::simulation::SharedSimulation;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::simulation::{Scoreboard, SharedSimulation};
-=======
-use crate::effects::Tellers;
-use crate::simulation::{Scoreboard, SharedSimulation};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use crate::snapshot::Snapshot;
-use crate::tenant::Tenant;
 
 /// An [`Input`] that a resource can hold. Its default should mean "hands off".
 pub trait RollbackInput: Input + Default + Send + Sync + 'static {}
@@ -45,13 +38,8 @@ pub struct SessionEvent<I: RollbackInput>(pub Event<I>);
 /// The game that an app describes. Give it to a session, to `check_determinism`, or to a replay.
 pub struct RollbackGame<I: RollbackInput> {
     simulation: SharedSimulation,
-<<<<<<< HEAD
     /// No other game has the same `Arc`.
     pub(crate) constants: Arc<Constants>,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-    tenant: Arc<Tenant>,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     seats: Seats,
     rules: String,
     build: String,
@@ -84,7 +72,6 @@ impl<I: RollbackInput> RollbackGame<I> {
         let simulation = world.get_resource_or_init::<SharedSimulation>().clone();
         simulation.lock().adopt_schedules(world);
         let (seats, (rules, build)) = (Seats::first(seats), Default::default());
-<<<<<<< HEAD
         let constants = Arc::<Constants>::default();
         constants.set(Players(seats));
         RollbackGame {
@@ -95,25 +82,10 @@ impl<I: RollbackInput> RollbackGame<I> {
             build,
             announced: Frame::START,
             news: Vec::new(),
-        }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        RollbackGame { simulation, seats, rules, build, announced: Frame::START, news: Vec::new() }
-=======
-        RollbackGame {
-            simulation,
-            tenant: Arc::default(),
-            seats,
-            rules,
-            build,
-            announced: Frame::START,
-            news: Vec::new(),
             tellers: Tellers::default(),
         }
-        .with_constant(Players(seats))
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
-<<<<<<< HEAD
     /// Gives this game's rollback schedules a resource that never changes, such as the choice of a level.
     pub fn with_constant<R: Resource>(self, resource: R) -> Self {
         let is_state = self.simulation.lock().is_registered::<R>();
@@ -122,16 +94,6 @@ impl<I: RollbackInput> RollbackGame<I> {
             "a registered resource can't be a constant: give it its first value in RollbackStartup"
         );
         self.constants.set(resource);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    /// Gives the rollback schedules a resource that never changes, such as the choice of a level.
-    pub fn with_constant(self, resource: impl Resource) -> Self {
-        self.simulation.lock().world.insert_resource(resource);
-=======
-    /// Gives the rollback schedules a resource that never changes, such as the choice of a level.
-    pub fn with_constant(self, resource: impl Resource) -> Self {
-        self.simulation.lock().vacate();
-        self.tenant.add(resource);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         self
     }
 
@@ -167,37 +129,18 @@ impl<I: RollbackInput> Game for RollbackGame<I> {
     }
 
     fn start(&mut self) -> Arc<Snapshot> {
-<<<<<<< HEAD
         self.simulation.lock().start(&self.constants)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let mut simulation = self.simulation.lock();
-        simulation.world.insert_resource(Players(self.seats));
-        simulation.start()
-=======
-        self.simulation.lock().start(&self.tenant)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     fn step(&mut self, state: &mut Arc<Snapshot>, frame: Frame, inputs: &[Option<I>]) {
         assert_eq!(inputs.len(), self.seats.len(), "the roster and the game differ in seats");
-<<<<<<< HEAD
         let inputs = PlayerInputs(inputs.to_vec());
         *state = self.simulation.lock().step(&self.constants, state, frame, inputs);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let mut simulation = self.simulation.lock();
-        simulation.world.insert_resource(PlayerInputs(inputs.to_vec()));
-        *state = simulation.step(state, frame);
-=======
-        let mut simulation = self.simulation.lock();
-        simulation.resume(&self.tenant);
-        simulation.world.insert_resource(PlayerInputs(inputs.to_vec()));
-        *state = simulation.step(state, frame);
         self.tellers.remember(frame, &state.effects);
     }
 
     fn effects(&self, state: &Arc<Snapshot>, effects: &mut Vec<u64>) {
         effects.extend(state.effects.iter().map(|(id, _)| id));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     fn save(&self, state: &Arc<Snapshot>, out: &mut Vec<u8>) {

@@ -1,12 +1,8 @@
 #![doc = include_str!("../README.md")]
 #![deny(missing_docs)]
 
-<<<<<<< HEAD
 mod constants;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 mod effects;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 mod game;
 #[cfg(feature = "league")]
 mod league;
@@ -17,12 +13,7 @@ mod scoreboard;
 mod session;
 mod simulation;
 mod snapshot;
-<<<<<<< HEAD
 mod vacate;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-mod tenant;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 use std::marker::PhantomData;
 
@@ -35,17 +26,9 @@ pub use game::{PlayerInputs, Players, RollbackGame, RollbackInput, SessionEvent}
 pub use league::{InLeague, LeagueEvent};
 pub use party::{InParty, PartyEvent};
 pub use register::RollbackApp;
-<<<<<<< HEAD
 pub use scoreboard::Scoreboard;
-pub use session::{LocalInput, ReadInputs, Session};
-pub use simulation::{RollbackFrame, RollbackSchedule, RollbackStartup};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub use session::{LocalInput, ReadInputs, Session};
-pub use simulation::{RollbackFrame, RollbackSchedule, RollbackStartup, Scoreboard};
-=======
 pub use session::{Leavers, LocalInput, ReadInputs, Session};
-pub use simulation::{RollbackFrame, RollbackSchedule, RollbackStartup, Scoreboard};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+pub use simulation::{RollbackFrame, RollbackSchedule, RollbackStartup};
 pub use snapshot::{RollbackId, Saved, Snapshot};
 
 /// Refreshes the [`Session`] resource, if there is one, once in each update of the app, and leaves its race

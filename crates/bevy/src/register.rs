@@ -6,13 +6,7 @@ use bevy_app::App;
 use bevy_ecs::observer::IntoObserver;
 use bevy_ecs::prelude::*;
 
-<<<<<<< HEAD
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::observers::Lasting;
-=======
 use crate::Effect;
-use crate::observers::Lasting;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use crate::simulation::SharedSimulation;
 use crate::snapshot::Saved;
 use crate::vacate::Lasting;

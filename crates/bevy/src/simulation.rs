@@ -15,21 +15,12 @@ use bevy_ecs::world::DeferredWorld;
 use bevy_time::Time;
 use skidline_sync::{FRAMES_PER_SECOND, Frame};
 
-<<<<<<< HEAD
 use crate::constants::Constants;
+use crate::effects::{Teller, written};
 use crate::observers::{self, AppObservers, Muted};
 use crate::scoreboard::Scoreboard;
 use crate::snapshot::{Announcement, InState, Kind, RollbackId, Saved, Snapshot};
 use crate::vacate::{init_lasting, vacate};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::observers::{AppObservers, Lasting};
-use crate::snapshot::{Announcement, Kind, RollbackId, Saved, Snapshot};
-=======
-use crate::effects::{Teller, written};
-use crate::observers::{AppObservers, Lasting};
-use crate::snapshot::{Announcement, Kind, RollbackId, Saved, Snapshot};
-use crate::tenant::Tenant;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// Makes the state before frame 0, in an empty world. A process that rejoins runs it too,
 /// and so does a game that goes on after another game of the app has run.
@@ -78,26 +69,14 @@ pub struct Simulation {
     registered: BTreeSet<TypeId>,
     kinds: Vec<Kind>,
     messages: Vec<fn(&mut World) -> Option<Announcement>>,
-<<<<<<< HEAD
+    effects: BTreeMap<TypeId, Written>,
     schedules: Schedules,
     /// Those of the game whose turn it is.
     constants: Arc<Constants>,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-    effects: BTreeMap<TypeId, Written>,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     /// The state that the world is in. Most frames follow on from it, and need no restoring.
     holds: Weak<Snapshot>,
-<<<<<<< HEAD
     /// How many loaded states have been stepped since the last start.
     loads: u32,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    newest_first: bool,
-=======
-    /// The game whose constants and level are in the world.
-    tenant: Weak<Tenant>,
-    newest_first: bool,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     app_observers: AppObservers,
 }
 
@@ -113,22 +92,11 @@ impl Default for Simulation {
             registered: BTreeSet::from([TypeId::of::<Scoreboard>()]),
             kinds: vec![Kind::resource::<Scoreboard>()],
             messages: Vec::new(),
-<<<<<<< HEAD
+            effects: BTreeMap::new(),
             schedules: Schedules::new(),
             constants: Arc::default(),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-            effects: BTreeMap::new(),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             holds: Weak::new(),
-<<<<<<< HEAD
             loads: 0,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            newest_first: false,
-=======
-            tenant: Weak::new(),
-            newest_first: false,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             app_observers: AppObservers::default(),
         }
     }
@@ -156,14 +124,12 @@ impl Simulation {
         });
     }
 
-<<<<<<< HEAD
     pub fn is_registered<T: 'static>(&self) -> bool {
         self.registered.contains(&TypeId::of::<T>())
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+    }
+
     pub fn register_effect<M: Message + Clone + Hash>(&mut self) {
         self.effects.insert(TypeId::of::<M>(), written::<M>);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     /// Moves the rollback schedules here from the app's world, unless an earlier race has.
@@ -184,7 +150,6 @@ impl Simulation {
         }
     }
 
-<<<<<<< HEAD
     pub fn start(&mut self, constants: &Arc<Constants>) -> Arc<Snapshot> {
         self.loads = 0;
         self.set_up(constants)
@@ -196,37 +161,6 @@ impl Simulation {
         vacate(&mut self.world, &last);
         self.forget_removals();
         self.world.init_resource::<Schedules>();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    pub fn start(&mut self) -> Arc<Snapshot> {
-        let mut all =
-            self.world.query_filtered::<Entity, (Without<IsResource>, Without<Lasting>)>();
-        for entity in Vec::from_iter(all.iter(&self.world)) {
-            let _ = self.world.try_despawn(entity);
-        }
-        self.kinds.iter().for_each(|kind| (kind.clear)(&mut self.world));
-=======
-    pub fn vacate(&mut self) {
-        std::mem::take(&mut self.tenant).upgrade().inspect(|it| it.move_out(&mut self.world));
-    }
-
-    /// If another game has had the world, this makes the tenant's level anew.
-    pub fn resume(&mut self, tenant: &Arc<Tenant>) {
-        if !std::ptr::eq(self.tenant.as_ptr(), &**tenant) {
-            self.start(tenant);
-        }
-    }
-
-    pub fn start(&mut self, tenant: &Arc<Tenant>) -> Arc<Snapshot> {
-        self.vacate();
-        tenant.move_in(&mut self.world);
-        self.tenant = Arc::downgrade(tenant);
-        let mut all =
-            self.world.query_filtered::<Entity, (Without<IsResource>, Without<Lasting>)>();
-        for entity in Vec::from_iter(all.iter(&self.world)) {
-            let _ = self.world.try_despawn(entity);
-        }
-        self.kinds.iter().for_each(|kind| (kind.clear)(&mut self.world));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         self.world.init_resource::<Scoreboard>();
         constants.lend(&mut self.world);
         self.run(RollbackStartup, Frame::START)

@@ -21,20 +21,17 @@ pub struct RollbackId {
     pub(crate) nth: u32,
 }
 
-<<<<<<< HEAD
-/// Marks an entity of the state, or its copy. An id won't do, since the app can put one on any entity.
-#[derive(Component, Default)]
-#[component(clone_behavior = Ignore)]
-pub struct InState;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 /// As `entity(12, 0)`: the first that was spawned in frame 12. Those of the starting state have frame -1.
 impl std::fmt::Display for RollbackId {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "entity({}, {})", self.born.0, self.nth)
     }
 }
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+
+/// Marks an entity of the state, or its copy. An id won't do, since the app can put one on any entity.
+#[derive(Component, Default)]
+#[component(clone_behavior = Ignore)]
+pub struct InState;
 
 /// What can be part of the state: it is copied for rollbacks, and encoded to be hashed and sent.
 pub trait Saved: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
@@ -228,17 +225,15 @@ impl Snapshot {
         self.parts.iter().for_each(|part| part.save(out));
     }
 
-<<<<<<< HEAD
     /// The same, with this in place of the scoreboard, which is the first part.
     pub(crate) fn save_with(&self, scoreboard: impl Serialize, out: &mut Vec<u8>) {
         encode(&(&self.ids, ResourcePart(Some(scoreboard))), out);
         self.parts[1..].iter().for_each(|part| part.save(out));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+    }
+
     pub(crate) fn describe(&self, fields: &mut Fields) {
         self.ids.iter().for_each(|id| fields.add_text(id.to_string(), "there"));
         self.parts.iter().for_each(|part| part.describe(fields));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     pub(crate) fn load(mut bytes: &[u8], kinds: &[Kind]) -> Option<Snapshot> {

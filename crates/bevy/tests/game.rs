@@ -153,7 +153,6 @@ fn a_rollback_system_may_not_disable_an_entity() {
     let _ = check(app().add_systems(RollbackSchedule, disable));
 }
 
-<<<<<<< HEAD
 #[derive(Resource)]
 struct Level;
 
@@ -195,8 +194,8 @@ fn a_rollback_system_may_clone_an_entity() {
         commands.entity(all.iter().min().unwrap().1).clone_and_spawn();
     };
     assert_eq!(check(app().add_systems(RollbackSchedule, clone)), Ok(Frame(99)));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+}
+
 #[test]
 fn what_differs_is_named_by_entity_and_type() {
     let count = |mut runs: Local<u32>, mut all: Query<(&RollbackId, &mut Age)>| {
@@ -236,5 +235,4 @@ fn two_games_that_take_turns_each_keep_their_own_constants_level_and_seats() {
         races.iter_mut().for_each(|(state, game, inputs)| game.step(state, frame, inputs));
     }
     assert_eq!(races.map(|it| it.0.resource::<Sum>().unwrap().0), [666, 999]);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

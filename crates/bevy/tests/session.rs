@@ -205,7 +205,6 @@ fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn a_session_that_replaces_another_gets_none_of_its_entities() {
     let (folder, mut app) = (tempfile::tempdir().unwrap(), App::new());
     app.add_plugins(SkidlinePlugin::<bool>::default()).rollback_component::<Spark>();
@@ -224,8 +223,9 @@ fn a_session_that_replaces_another_gets_none_of_its_entities() {
         world.query_filtered::<Entity, With<Spark>>().single(world).unwrap()
     });
     assert_ne!(first, second);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+}
+
+#[test]
 fn effects_are_predicted_and_then_confirmed_or_cancelled() {
     let folder = tempfile::tempdir().unwrap();
     let (mut apps, mut corrections) = (duel(&folder), 0);
@@ -251,7 +251,6 @@ fn effects_are_predicted_and_then_confirmed_or_cancelled() {
     }
     assert!(open.is_empty() && cancelled > 0 && corrections > 0, "{cancelled} {corrections}");
     assert_eq!(apps.each_ref().map(|app| app.world().resource::<Heard>().0.clone()), confirmed);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 #[test]

@@ -742,22 +742,10 @@ SkidlineCode skidline_find_desync(const SkidlineGame *game,
 
 // Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
 //
-<<<<<<< HEAD
 // If a frame comes out differently, the code is INVALID and the error names the frame and byte.
 SkidlineCode skidline_check_determinism_v2(const SkidlineGame *game,
                                            uint32_t frames,
                                            uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-// If a frame comes out differently, the code is INVALID and the error names the frame and byte.
-SkidlineCode skidline_check_determinism(const SkidlineGame *game,
-                                        uint32_t frames,
-                                        uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
-=======
-// If a frame comes out differently, the code is INVALID and the error names the frame, and the field or byte.
-SkidlineCode skidline_check_determinism(const SkidlineGame *game,
-                                        uint32_t frames,
-                                        uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 // Says who is missing and for how long yet, within 2 s of a race's losing its quorum.
 SkidlineCode skidline_peer_holdup(SkidlinePeer peer, SkidlineHoldup *out);

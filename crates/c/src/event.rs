@@ -60,17 +60,10 @@ impl Event {
             Blocked(Some(Obstacle::Settings { seats, .. })) => {
                 (EventKind::OtherSettings, seats, NO_FRAME)
             }
-<<<<<<< HEAD
             Blocked(Some(Obstacle::Absent(seats))) => (EventKind::Absent, seats, NO_FRAME),
             Blocked(Some(Obstacle::Stuck(seats))) => {
                 let causes = [Obstacle::Undecided, Obstacle::Absent(seats)];
                 return causes.iter().flat_map(|&it| Event::all_of(&Blocked(Some(it)))).collect();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            Blocked(Some(Obstacle::Absent(seats))) => (EventKind::Absent, seats, NO_FRAME),
-=======
-            Blocked(Some(Obstacle::Absent(seats) | Obstacle::Stuck(seats))) => {
-                (EventKind::Absent, seats, NO_FRAME)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             }
             Blocked(Some(Obstacle::Diverged { frame, seats })) => {
                 (EventKind::OutOfSync, seats, frame.0)

@@ -40,7 +40,7 @@ pub struct Input {
 pub struct Game {
     /// Passed to each callback. It must outlive the peer.
     pub user: *mut c_void,
-    /// From 1 byte to 16 MiB, or no race will start.
+    /// From 1 byte to 64 MiB, or no race will start.
     pub state_size: usize,
     /// How many seats the game has, as the roster must.
     pub seats: usize,
@@ -309,16 +309,8 @@ impl sync::Game for Game {
 
 /// Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
 ///
-<<<<<<< HEAD
-/// If a frame comes out differently, the code is INVALID and the error names the frame and byte.
-#[unsafe(export_name = "skidline_check_determinism_v2")]
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-/// If a frame comes out differently, the code is INVALID and the error names the frame and byte.
-#[unsafe(no_mangle)]
-=======
 /// If a frame comes out differently, the code is INVALID and the error names the frame, and the field or byte.
-#[unsafe(no_mangle)]
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+#[unsafe(export_name = "skidline_check_determinism_v2")]
 pub unsafe extern "C" fn skidline_check_determinism(
     game: *const Game,
     frames: u32,

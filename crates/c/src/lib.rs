@@ -20,12 +20,8 @@ mod holdup;
 mod league;
 mod leavers;
 mod lives;
-<<<<<<< HEAD
 mod outdated;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 mod party;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 mod peer;
 mod proof;
 mod race;

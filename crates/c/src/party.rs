@@ -362,5 +362,5 @@ pub extern "C" fn skidline_party_score(party: Party, peer: Peer) -> Code {
 /// Leaves the party and frees it. That waits up to half a second for its goodbye to be heard. A race goes on.
 #[unsafe(no_mangle)]
 pub extern "C" fn skidline_party_free(party: Party) -> Code {
-    guard(|| PARTIES.remove(party).map(drop))
+    guard(|| PARTIES.free(party, |it, _| drop(it)))
 }

@@ -82,26 +82,12 @@ static class Misuse
     }
 
     // The other duellist can record a removal only with the leaver's vote.
-<<<<<<< HEAD
-    static void DisposingLeavesPolitely(bool aSendFails)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    static void DisposingLeavesPolitely()
-=======
-    static void DisposingLeavesPolitely(bool runsOnAnyThread)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    static void DisposingLeavesPolitely(bool runsOnAnyThread, bool aSendFails)
     {
         ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
         Func<string, Pipe, Options> seat = (name, pipe) =>
-<<<<<<< HEAD
-            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name + aSendFails, Transport = pipe };
-        Counter leaving = new Counter(), staying = new Counter();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name, Transport = pipe };
-        Counter leaving = new Counter(), staying = new Counter();
-=======
-            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name, Transport = pipe };
+            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name + runsOnAnyThread + aSendFails, Transport = pipe };
         Counter leaving = new Counter { IsFree = runsOnAnyThread }, staying = new Counter();
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         var leaver = new Peer(leaving, seat("zürich", new Pipe { In = back, Out = there }));
         var stayer = new Peer(staying, seat("other", new Pipe { In = there, Out = back }));
         for (; leaver.Refresh(0).Frame < 9; Thread.Sleep(8)) stayer.Refresh(0);
@@ -114,25 +100,15 @@ static class Misuse
             if (pipe.Out == there && failures-- > 0) throw new IOException();
         };
         while (!staying.SawRemoval && !stayer.Refresh(0).Done) Thread.Sleep(8);
-<<<<<<< HEAD
-        if (aSendFails) Throws<IOException>(leaver.Dispose);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-        if (runsOnAnyThread) Leavers.Wait();
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        var wait = runsOnAnyThread ? (Action)Leavers.Wait : leaver.Dispose;
+        if (aSendFails) Throws<IOException>(wait);
+        wait();
         leaver.Dispose();
-<<<<<<< HEAD
         Pipe.OnSend = null;
-        Expect(staying.SawRemoval && !leaving.SawRemoval && !thread.IsAlive);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        Expect(staying.SawRemoval && !leaving.SawRemoval && !thread.IsAlive);
-=======
         Expect(staying.SawRemoval && !leaving.SawRemoval && !thread.IsAlive && Leavers.AreDone);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         stayer.Abandon();
     }
 
-<<<<<<< HEAD
     static void FailASend(Pipe pipe)
     {
         var sends = 0;
@@ -290,8 +266,8 @@ static class Misuse
             peer.Dispose();
             Expect(Array.TrueForAll(leavers, it => it == leavers[0] && !it.IsAlive));
         }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+    }
+
     static void AClosedPartyRacesOverItsOwnTransportEvenOnceItIsDisposedOf(string[] keys)
     {
         ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
@@ -325,7 +301,6 @@ static class Misuse
         GC.Collect();
         for (; peers[0].Refresh(0).Frame < 30; Thread.Sleep(8)) Expect(!peers[1].Refresh(0).Done);
         foreach (var peer in peers) peer.Abandon();
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     static string Mistake(params byte[] ranking) => Throws<SkidlineException>(
@@ -367,11 +342,12 @@ static class Misuse
         disposed.Dispose();
         Expect(Throws<SkidlineException>(() => disposed.Refresh(0)).Code == Code.BadHandle);
         ThreadsThatDisposeInTheBackgroundAtOnceShareOneLeaver(options);
-        WriteRoster(keys); // the first lives of the last one are spent
-        DisposingLeavesPolitely(false);
-        WriteRoster(keys);
-        DisposingLeavesPolitely(true);
-<<<<<<< HEAD
+        foreach (var runsOnAnyThread in new[] { false, true })
+        foreach (var aSendFails in new[] { false, true })
+        {
+            WriteRoster(keys); // the first lives of the last one are spent
+            DisposingLeavesPolitely(runsOnAnyThread, aSendFails);
+        }
         WriteRoster(keys);
         APeerWhoseSendHasFailedLeavesPolitely(false);
         WriteRoster(keys);
@@ -390,14 +366,10 @@ static class Misuse
         WhatAGameThrowsAsItLeavesComesBackOnce(false);
         WriteRoster(keys);
         ATransportThatDisposesOfItsLeaverIsToldThatItIsBusy();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        DisposingLeavesPolitely();
-=======
         AClosedPartyRacesOverItsOwnTransportEvenOnceItIsDisposedOf(keys.Split(new[] { '"', ',', ' ' }, StringSplitOptions.RemoveEmptyEntries));
 
         var conviction = Race.VerifyProof("proof.json", "field.json");
         Expect(conviction.HasCheated(2) && !conviction.HasCheated(1));
         Expect(Throws<SkidlineException>(() => Race.VerifyProof("proof.json", "roster.json")).Code == Code.Invalid);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 }

@@ -31,22 +31,14 @@ fn members(body: &str) -> Vec<String> {
 
 #[test]
 fn the_c_sharp_binding_has_every_function_and_every_member_in_order() {
-<<<<<<< HEAD
-    for function in words(HEADER).filter(|word| word.starts_with("skidline_")) {
+    // C# has leavers of its own, since .NET waits only for its own threads before it exits.
+    let is_bound = |it: &&str| it.starts_with("skidline_") && *it != "skidline_leavers";
+    for function in words(HEADER).filter(is_bound) {
         let declared = match function.ends_with(LAYOUT.0) {
             true => format!("EntryPoint = \"{function}\""),
             false => format!("{function}("),
         };
         assert!(BINDING.contains(&declared), "{function} is missing");
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    for function in words(HEADER).filter(|word| word.starts_with("skidline_")) {
-        assert!(BINDING.contains(&format!("{function}(")), "{function} is missing");
-=======
-    // C# has leavers of its own, since .NET waits only for its own threads before it exits.
-    let is_bound = |it: &&str| it.starts_with("skidline_") && !it.starts_with("skidline_leavers");
-    for function in words(HEADER).filter(is_bound) {
-        assert!(BINDING.contains(&format!("{function}(")), "{function} is missing");
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
     let binding = BINDING.replace("SeatInput", "Input").replace("RaceEvent", "Event");
     let binding = binding.replace("\r", "").replace("\n\n", "}");

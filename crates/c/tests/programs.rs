@@ -487,7 +487,6 @@ fn ten_c_peers_and_two_in_c_sharp_come_to_one_result() {
 }
 
 #[test]
-<<<<<<< HEAD
 #[ignore = "needs a C compiler"]
 fn a_second_launch_is_told_of_the_first_and_not_of_its_port() {
     let folder = tempfile::tempdir().unwrap();
@@ -522,8 +521,9 @@ fn a_second_launch_is_told_of_the_first_and_not_of_its_port() {
     third.kill().unwrap();
     let said = third.wait_with_output().unwrap().stderr;
     assert!(greeting.is_ok(), "{}", String::from_utf8_lossy(&said));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+}
+
+#[test]
 #[ignore = "needs a C compiler and Mono"]
 fn c_and_c_sharp_name_the_frame_and_the_field_of_a_desync() {
     let folder = tempfile::tempdir().unwrap();
@@ -590,5 +590,4 @@ fn c_and_c_sharp_race_a_cup_together_and_alone() {
     let corrections = cup(folder, "crew", &mut [c(), sharp(), c(), sharp()]);
     assert!(corrections.iter().sum::<u32>() > 0);
     cup(folder, "alone", &mut [sharp()]);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

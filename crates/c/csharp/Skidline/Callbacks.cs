@@ -88,6 +88,30 @@ namespace Skidline
             lender?.Release();
         }
 
+        /// <summary>
+        /// Frees the peer or party that these belong to, whose `handle` changes only under a lock on them. It calls the library
+        /// even with no handle: a transport that waited for a leaver would wait for itself, and so is told Busy.
+        /// </summary>
+        public void End(ref ulong handle, Func<ulong, Code> free)
+        {
+            ulong owner;
+            lock (this) owner = handle;
+            var code = Freed(ref handle, free(owner));
+            // What the game has thrown says more than that it broke the peer.
+            if (code != Code.BadHandle && !(code == Code.Broken && HasThrown)) Native.Check(code);
+        }
+
+        /// <summary>Only the call that has freed their owner may dispose of these. It has, even if the game broke as it left.</summary>
+        public Code Freed(ref ulong handle, Code code)
+        {
+            if (code != Code.Busy && code != Code.BadHandle)
+            {
+                lock (this) handle = 0;
+                Dispose();
+            }
+            return code;
+        }
+
         public Native.Game NativeGame()
         {
             var native = GameTable;

@@ -156,15 +156,9 @@ namespace Skidline
         public static extern Code skidline_default_config(out Config config);
         [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_check_determinism_v2")]
         public static extern Code skidline_check_determinism(Game* game, uint frames, IntPtr input);
-<<<<<<< HEAD
-        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_v2")]
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        [DllImport(Library, CallingConvention = C)]
-=======
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_find_desync(Game* game, byte** folders, UIntPtr count, byte* text, UIntPtr size, out UIntPtr needed);
-        [DllImport(Library, CallingConvention = C)]
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_v2")]
         public static extern Code skidline_verify(byte[] resultPath, byte[] rosterPath, out Statement statement);
         [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_abandonment_v2")]
         public static extern Code skidline_verify_abandonment(byte[] recordPath, byte[] rosterPath, out Abandoned abandoned);
@@ -193,21 +187,16 @@ namespace Skidline
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_verify_proof(byte[] proofPath, byte[] rosterPath, out Conviction conviction);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_seat(ulong peer, out byte seat);
-<<<<<<< HEAD
         [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_stats_v2")]
         public static extern Code skidline_peer_stats(ulong peer, out Stats stats);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_stats(ulong peer, out Stats stats);
-=======
-        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_stats(ulong peer, out Stats stats);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_summary(ulong peer, out Summary summary);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_reason(ulong peer, byte* text, UIntPtr size);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_holdup(ulong peer, out Holdup holdup);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_finish_unranked(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_leave(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_free(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_abandon(ulong peer);
+        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_leavers_wait();
 
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_party_host(PartyOptions* options, out ulong party);

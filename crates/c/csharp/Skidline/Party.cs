@@ -146,12 +146,14 @@ namespace Skidline
             fixed (Score* room = all) return Filled(all, room, Native.skidline_party_cup);
         }
 
-        /// <summary>Leaves the party, which takes half a second at most. A race that is under way goes on.</summary>
+        /// <summary>
+        /// Leaves the party, which takes half a second at most. A race that is under way goes on. Once the party is gone,
+        /// it throws what the transport has thrown, unless Poll has.
+        /// </summary>
         public void Dispose()
         {
-            if (handle != 0) Native.Check(Native.skidline_party_free(handle));
-            handle = 0;
-            callbacks.Dispose();
+            callbacks.End(ref handle, Native.skidline_party_free);
+            callbacks.ThrowIfUntold();
         }
 
         delegate Code ListCall(ulong party, void* items, UIntPtr room, out UIntPtr count);

@@ -23,16 +23,12 @@ namespace Skidline
     {
         readonly Callbacks callbacks;
         readonly byte[] previous, current;
-<<<<<<< HEAD
-        // Both change under a lock on `callbacks`, which is never held over a call that waits or calls back.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
         readonly bool runsOnAnyThread;
         Effect[] effects = new Effect[16];
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        // Both change under a lock on `callbacks`, which is never held over a call that waits or calls back.
         ulong handle;
         Thread leaver;
-        volatile bool hasLeft;
+        volatile bool hasLeft, isDone;
 
         /// <summary>Joins a race, or after a crash rejoins it. Refresh straight away.</summary>
         public Peer(Game game, Options options) : this(game, options.Transport, null,
@@ -87,6 +83,7 @@ namespace Skidline
             fixed (byte* from = previous, to = current)
             {
                 callbacks.Check(Native.skidline_peer_refresh(handle, input, from, to, (UIntPtr)current.Length, out var refresh));
+                isDone = refresh.Done;
                 return refresh;
             }
         }
@@ -167,13 +164,6 @@ namespace Skidline
             hasLeft = true;
         }
 
-<<<<<<< HEAD
-        /// <summary>
-        /// Before the peer is done, this leaves politely, and blocks while the rest need it: 80 s at most. Once the peer is gone,
-        /// it throws what the game or the transport has thrown, unless another call has.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        /// <summary>Before the peer is done, this leaves politely, and blocks while the rest need it: 80 s at most.</summary>
-=======
         /// <summary>Who is missing and for how long yet, within 2 s of the race's losing its quorum.</summary>
         public Holdup Holdup()
         {
@@ -189,129 +179,52 @@ namespace Skidline
 
         /// <summary>
         /// Before the peer is done, this leaves politely. If the game RunsOnAnyThread, it returns at once: see Leavers.
-        /// If not, it blocks while the rest need the peer, for 80 s at most.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        /// If not, it blocks while the rest need the peer, for 80 s at most. Once the peer is gone, it throws what the
+        /// game or the transport has thrown, unless another call has.
         /// </summary>
         public void Dispose()
         {
-<<<<<<< HEAD
-            End(Ender(IsPolite));
+            // Any other peer goes at once, and the next may be waiting for its port.
+            if (runsOnAnyThread && IsPolite && !isDone && handle != 0) DisposeInBackground();
+            else callbacks.End(ref handle, Ender(IsPolite));
             Thread started;
             lock (callbacks) started = leaver;
-            if (started == Thread.CurrentThread) return;
+            if (started == Thread.CurrentThread || runsOnAnyThread && started?.IsAlive == true) return;
             started?.Join();
             callbacks.ThrowIfUntold();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            leaver?.Join();
-            if (handle != 0 && !callbacks.HasThrown)
-            {
-                Native.Check(Native.skidline_peer_free(handle));
-                handle = 0;
-            }
-            Abandon();
-=======
-            if (runsOnAnyThread)
-            {
-                DisposeInBackground();
-                return;
-            }
-            leaver?.Join();
-            if (handle != 0 && !callbacks.HasThrown)
-            {
-                Native.Check(Native.skidline_peer_free(handle));
-                handle = 0;
-            }
-            Abandon();
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
 
         /// <summary>
         /// Disposes of it on another thread, where the game's physics and any transport then run. It is a foreground thread, so a
-<<<<<<< HEAD
-        /// plain .NET program waits for it before it exits. Dispose waits for it too, and throws what was thrown there.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        /// plain .NET program waits for it before it exits. Dispose waits for it too.
-=======
-        /// plain .NET program waits for it before it exits. Unless the game RunsOnAnyThread, Dispose waits for it too.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        /// plain .NET program waits for it before it exits. Leavers.Wait waits for it too, and throws what was thrown there.
+        /// So does Dispose, unless the game RunsOnAnyThread.
         /// </summary>
         public Thread DisposeInBackground()
         {
-<<<<<<< HEAD
             lock (callbacks)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            if (leaver != null) return leaver;
-            var peer = handle;
-            if (callbacks.HasThrown) Abandon();
-            else if (peer != 0) Leave();
-            handle = 0;
-            leaver = new Thread(() =>
-=======
-            if (leaver != null) return leaver;
-            var peer = handle;
-            if (callbacks.HasThrown) Abandon();
-            else if (peer != 0) Leave();
-            handle = 0;
-            return leaver = Leavers.Start(() =>
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             {
-<<<<<<< HEAD
                 if (leaver != null) return leaver;
                 var peer = handle;
                 var isPolite = IsPolite;
                 var free = Ender(isPolite);
                 var code = isPolite ? Native.skidline_peer_leave(peer) : Code.Ok;
                 if (code != Code.Broken && code != Code.BadHandle) Native.Check(code);
-                var thread = new Thread(() =>
+                leaver = Leavers.Start(callbacks, () =>
                 {
-                    while (Release(free(peer)) == Code.Busy) Thread.Sleep(1);
-                }) { Name = "skidline leaver" };
-                // Mono crashes if a thread is joined while it starts.
-                thread.Start();
+                    while (callbacks.Freed(ref handle, free(peer)) == Code.Busy) Thread.Sleep(1);
+                });
                 handle = 0;
-                return leaver = thread;
+                return leaver;
             }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-                Native.skidline_peer_free(peer);
-                callbacks.Dispose();
-            }) { Name = "skidline leaver" };
-            leaver.Start();
-            return leaver;
-=======
-                Native.skidline_peer_free(peer);
-                callbacks.Dispose();
-            });
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
 
         /// <summary>Disposes of it at once, unless it is leaving in the background. The others take that for a crash.</summary>
-        public void Abandon() => End(Native.skidline_peer_abandon);
+        public void Abandon() => callbacks.End(ref handle, Native.skidline_peer_abandon);
 
         // A game that has caught an exception, and has not left, may mean to join again in time.
         bool IsPolite => !callbacks.IsSpoiled && (hasLeft || !callbacks.IsTold);
 
         static Func<ulong, Code> Ender(bool isPolite) => isPolite ? (Func<ulong, Code>)Native.skidline_peer_free : Native.skidline_peer_abandon;
-
-        // Even with no handle: a transport that waited for the leaver would wait for itself, and so is told Busy.
-        void End(Func<ulong, Code> free)
-        {
-            ulong peer;
-            lock (callbacks) peer = handle;
-            var code = Release(free(peer));
-            // What the game has thrown says more than that it broke the peer.
-            if (code != Code.BadHandle && !(code == Code.Broken && callbacks.HasThrown)) Native.Check(code);
-        }
-
-        // Only the call that has freed the peer may free its callbacks. It has, even if the game broke as it left.
-        Code Release(Code code)
-        {
-            if (code != Code.Busy && code != Code.BadHandle)
-            {
-                lock (callbacks) handle = 0;
-                callbacks.Dispose();
-            }
-            return code;
-        }
 
         string Text(Native.TextCall call) => Native.Text(handle, call);
 
