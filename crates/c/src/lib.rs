@@ -17,7 +17,6 @@ mod event;
 mod game;
 mod handles;
 mod holdup;
-mod league;
 mod leavers;
 mod lives;
 mod outdated;

@@ -4,7 +4,6 @@ const HEADER: &str = include_str!("../include/skidline.h");
 const BINDING: &str = concat!(
     include_str!("../csharp/Skidline/Types.cs"),
     include_str!("../csharp/Skidline/PartyTypes.cs"),
-    include_str!("../csharp/Skidline/LeagueTypes.cs"),
     include_str!("../csharp/Skidline/Native.cs")
 );
 
