@@ -13,14 +13,29 @@
 
 // A function that takes a struct is exported with the number of the structs' layout, so that a program
 // and a library of two releases can't misread each other. Call it by the short name.
-#define skidline_check_determinism skidline_check_determinism_v2
-#define skidline_default_config skidline_default_config_v2
-#define skidline_peer_join skidline_peer_join_v2
-#define skidline_peer_refresh skidline_peer_refresh_v2
-#define skidline_peer_result skidline_peer_result_v2
-#define skidline_peer_stats skidline_peer_stats_v2
-#define skidline_verify skidline_verify_v2
-#define skidline_verify_abandonment skidline_verify_abandonment_v2
+#define skidline_check_determinism skidline_check_determinism_v3
+#define skidline_default_config skidline_default_config_v3
+#define skidline_find_desync skidline_find_desync_v3
+#define skidline_party_cup skidline_party_cup_v3
+#define skidline_party_host skidline_party_host_v3
+#define skidline_party_join skidline_party_join_v3
+#define skidline_party_last_start skidline_party_last_start_v3
+#define skidline_party_members skidline_party_members_v3
+#define skidline_party_overview skidline_party_overview_v3
+#define skidline_party_poll skidline_party_poll_v3
+#define skidline_party_race skidline_party_race_v3
+#define skidline_party_seats skidline_party_seats_v3
+#define skidline_peer_effects skidline_peer_effects_v3
+#define skidline_peer_holdup skidline_peer_holdup_v3
+#define skidline_peer_join skidline_peer_join_v3
+#define skidline_peer_refresh skidline_peer_refresh_v3
+#define skidline_peer_result skidline_peer_result_v3
+#define skidline_peer_stats skidline_peer_stats_v3
+#define skidline_peer_summary skidline_peer_summary_v3
+#define skidline_responsive_config skidline_responsive_config_v3
+#define skidline_verify skidline_verify_v3
+#define skidline_verify_abandonment skidline_verify_abandonment_v3
+#define skidline_verify_proof skidline_verify_proof_v3
 
 // The most seats a race can have.
 #define SKIDLINE_MAX_SEATS 12
@@ -254,7 +269,7 @@ typedef struct {
 typedef struct {
   // Passed to each callback. It must outlive the peer.
   void *user;
-  // From 1 byte to 64 MiB, or no race will start.
+  // From 1 byte to 64 MiB.
   size_t state_size;
   // How many seats the game has, as the roster must.
   size_t seats;
@@ -606,7 +621,7 @@ SkidlineCode skidline_peer_abandonment_json(SkidlinePeer peer,
                                             size_t *needed);
 
 // Checks a record of abandonment, such as abandonment.json in a data folder, trusting only the roster.
-SkidlineCode skidline_verify_abandonment_v2(const char *record_path,
+SkidlineCode skidline_verify_abandonment_v3(const char *record_path,
                                             const char *roster_path,
                                             SkidlineAbandoned *out);
 
@@ -614,10 +629,10 @@ SkidlineCode skidline_verify_abandonment_v2(const char *record_path,
 const char *skidline_last_error(void);
 
 // Gives the last refresh's news of effects, in order. `effects` gets at most `room`, and `count` how many there are.
-SkidlineCode skidline_peer_effects(SkidlinePeer peer,
-                                   SkidlineEffect *effects,
-                                   size_t room,
-                                   size_t *count);
+SkidlineCode skidline_peer_effects_v3(SkidlinePeer peer,
+                                      SkidlineEffect *effects,
+                                      size_t room,
+                                      size_t *count);
 
 // If the last refresh has rolled back, gives the newest frame that it corrected, with its state as it `was` and as it `is`.
 // Draw things off by the difference, and let that die away. If not, `frame` is SKIDLINE_NO_FRAME and nothing is copied.
@@ -634,22 +649,22 @@ SkidlineCode skidline_peer_correction(SkidlinePeer peer,
 //
 // The fields are those of the game's `describe`, which is given the states as the folders have them.
 // The last three arguments are those of skidline_peer_result_json.
-SkidlineCode skidline_find_desync(const SkidlineGame *game,
-                                  const char *const *folders,
-                                  size_t count,
-                                  char *text,
-                                  size_t size,
-                                  size_t *needed);
+SkidlineCode skidline_find_desync_v3(const SkidlineGame *game,
+                                     const char *const *folders,
+                                     size_t count,
+                                     char *text,
+                                     size_t size,
+                                     size_t *needed);
 
 // Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
 //
 // If a frame comes out differently, the code is INVALID and the error names the frame, and the field or byte.
-SkidlineCode skidline_check_determinism_v2(const SkidlineGame *game,
+SkidlineCode skidline_check_determinism_v3(const SkidlineGame *game,
                                            uint32_t frames,
                                            uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
 
 // Says who is missing and for how long yet, within 2 s of a race's losing its quorum.
-SkidlineCode skidline_peer_holdup(SkidlinePeer peer, SkidlineHoldup *out);
+SkidlineCode skidline_peer_holdup_v3(SkidlinePeer peer, SkidlineHoldup *out);
 
 // Leaves, and lets the player drive on alone from the last settled state. Keep refreshing and drawing until done.
 //
@@ -669,12 +684,12 @@ SkidlineCode skidline_leavers_wait(void);
 SkidlineCode skidline_draw_life(SkidlineLife *out);
 
 // Founds a party, which anyone with its invitation may join. It can race at once, alone.
-SkidlineCode skidline_party_host(const SkidlinePartyOptions *options, SkidlineParty *out);
+SkidlineCode skidline_party_host_v3(const SkidlinePartyOptions *options, SkidlineParty *out);
 
 // Joins a party. After a crash the same key and invitation bring a member back, and into its race if that is still on.
-SkidlineCode skidline_party_join(const SkidlinePartyOptions *options,
-                                 const char *invitation,
-                                 SkidlineParty *out);
+SkidlineCode skidline_party_join_v3(const SkidlinePartyOptions *options,
+                                    const char *invitation,
+                                    SkidlineParty *out);
 
 // Makes the invitation to a party of these `count` public keys and no others, as from a platform's lobby. All of them join.
 //
@@ -722,11 +737,11 @@ SkidlineCode skidline_party_loaded(SkidlineParty party);
 SkidlineCode skidline_party_sit_out(SkidlineParty party);
 
 // Starts this player's end of the race, after GO. `data_path` and `one_thread` are as in SkidlineOptions.
-SkidlineCode skidline_party_race(SkidlineParty party,
-                                 const SkidlineGame *game,
-                                 const char *data_path,
-                                 bool one_thread,
-                                 SkidlinePeer *out);
+SkidlineCode skidline_party_race_v3(SkidlineParty party,
+                                    const SkidlineGame *game,
+                                    const char *data_path,
+                                    bool one_thread,
+                                    SkidlinePeer *out);
 
 // Verifies the result that the race's peer has, and counts it in the cup.
 SkidlineCode skidline_party_score(SkidlineParty party, SkidlinePeer peer);
@@ -735,9 +750,9 @@ SkidlineCode skidline_party_score(SkidlineParty party, SkidlinePeer peer);
 SkidlineCode skidline_party_free(SkidlineParty party);
 
 // Gives the next piece of news. Call it until there is NONE, some times a second, in a race too.
-SkidlineCode skidline_party_poll(SkidlineParty party, SkidlineNews *out);
+SkidlineCode skidline_party_poll_v3(SkidlineParty party, SkidlineNews *out);
 
-SkidlineCode skidline_party_overview(SkidlineParty party, SkidlineOverview *out);
+SkidlineCode skidline_party_overview_v3(SkidlineParty party, SkidlineOverview *out);
 
 // Gives what a friend joins with. The last three arguments are those of skidline_peer_result_json.
 SkidlineCode skidline_party_invitation(SkidlineParty party,
@@ -752,28 +767,28 @@ SkidlineCode skidline_party_way_back(SkidlineParty party,
                                      size_t *needed);
 
 // Says who is in, this player too. `members` gets at most `room`, and `count` how many there are.
-SkidlineCode skidline_party_members(SkidlineParty party,
-                                    SkidlineMember *members,
-                                    size_t room,
-                                    size_t *count);
+SkidlineCode skidline_party_members_v3(SkidlineParty party,
+                                       SkidlineMember *members,
+                                       size_t room,
+                                       size_t *count);
 
 // Gives the race that this player is in, or was last in.
-SkidlineCode skidline_party_last_start(SkidlineParty party, SkidlineStart *out);
+SkidlineCode skidline_party_last_start_v3(SkidlineParty party, SkidlineStart *out);
 
 // Says who has each seat of that race, and what they chose. The last three arguments are as for the members.
-SkidlineCode skidline_party_seats(SkidlineParty party,
-                                  SkidlinePerson *seats,
-                                  size_t room,
-                                  size_t *count);
+SkidlineCode skidline_party_seats_v3(SkidlineParty party,
+                                     SkidlinePerson *seats,
+                                     size_t room,
+                                     size_t *count);
 
 // Gives everyone who has a place in the cup, the leader first. The last three arguments are as for the members.
-SkidlineCode skidline_party_cup(SkidlineParty party,
-                                SkidlineScore *scores,
-                                size_t room,
-                                size_t *count);
+SkidlineCode skidline_party_cup_v3(SkidlineParty party,
+                                   SkidlineScore *scores,
+                                   size_t room,
+                                   size_t *count);
 
 // Joins a race, or after a crash rejoins it. Refresh straight away.
-SkidlineCode skidline_peer_join_v2(const SkidlineGame *game,
+SkidlineCode skidline_peer_join_v3(const SkidlineGame *game,
                                    const SkidlineOptions *options,
                                    SkidlinePeer *out);
 
@@ -785,7 +800,7 @@ SkidlineCode skidline_peer_seat(SkidlinePeer peer, uint8_t *out);
 // Call it once at each refresh of the display, at any rate, until done. It waits for no peer.
 // Small inputs take fewer bytes, and 0 should mean "hands off". `current` gets the state to draw,
 // and `previous`, which is optional, the one before it. `size` must be the game's state_size.
-SkidlineCode skidline_peer_refresh_v2(SkidlinePeer peer,
+SkidlineCode skidline_peer_refresh_v3(SkidlinePeer peer,
                                       uint64_t input,
                                       void *previous,
                                       void *current,
@@ -821,26 +836,26 @@ SkidlineCode skidline_peer_proof_json(SkidlinePeer peer,
                                       size_t *needed);
 
 // Checks such a proof, such as proof.json in a data folder, trusting only the roster.
-SkidlineCode skidline_verify_proof(const char *proof_path,
-                                   const char *roster_path,
-                                   SkidlineConviction *out);
+SkidlineCode skidline_verify_proof_v3(const char *proof_path,
+                                      const char *roster_path,
+                                      SkidlineConviction *out);
 
 // Draws a secret key into a new file that only its owner can read.
 SkidlineCode skidline_create_key(const char *key_path, SkidlinePublicKey *out);
 
 // Gives the default settings.
-SkidlineCode skidline_default_config_v2(SkidlineConfig *out);
+SkidlineCode skidline_default_config_v3(SkidlineConfig *out);
 
 // Gives settings with no input delay, and up to 8 frames of rollback. Hide those with skidline_peer_effects and skidline_peer_correction.
-SkidlineCode skidline_responsive_config(SkidlineConfig *out);
+SkidlineCode skidline_responsive_config_v3(SkidlineConfig *out);
 
 // Checks a result file, such as result.json in a data folder, trusting only the roster.
-SkidlineCode skidline_verify_v2(const char *result_path,
+SkidlineCode skidline_verify_v3(const char *result_path,
                                 const char *roster_path,
                                 SkidlineStatement *out);
 
 // Checks the result that the peer holds once its status is FINISHED or VOID. It needs no disk.
-SkidlineCode skidline_peer_result_v2(SkidlinePeer peer, SkidlineStatement *out);
+SkidlineCode skidline_peer_result_v3(SkidlinePeer peer, SkidlineStatement *out);
 
 // Gives the text of that result's file, to send to whoever counts results.
 //
@@ -854,10 +869,10 @@ SkidlineCode skidline_peer_result_json(SkidlinePeer peer, char *text, size_t siz
 SkidlineCode skidline_peer_unsaved(SkidlinePeer peer, char *text, size_t size, size_t *needed);
 
 // Gives the figures. Cheap enough for every frame.
-SkidlineCode skidline_peer_stats_v2(SkidlinePeer peer, SkidlineStats *out);
+SkidlineCode skidline_peer_stats_v3(SkidlinePeer peer, SkidlineStats *out);
 
 // Gives the summary, at any time.
-SkidlineCode skidline_peer_summary(SkidlinePeer peer, SkidlineSummary *out);
+SkidlineCode skidline_peer_summary_v3(SkidlinePeer peer, SkidlineSummary *out);
 
 #ifdef __cplusplus
 }  // extern "C"

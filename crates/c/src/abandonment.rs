@@ -69,7 +69,7 @@ pub unsafe extern "C" fn skidline_peer_abandonment_json(
 }
 
 /// Checks a record of abandonment, such as abandonment.json in a data folder, trusting only the roster.
-#[unsafe(export_name = "skidline_verify_abandonment_v2")]
+#[unsafe(export_name = "skidline_verify_abandonment_v3")]
 pub unsafe extern "C" fn skidline_verify_abandonment(
     record_path: *const c_char,
     roster_path: *const c_char,

@@ -30,7 +30,7 @@ pub struct Effect {
 }
 
 /// Gives the last refresh's news of effects, in order. `effects` gets at most `room`, and `count` how many there are.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_peer_effects_v3")]
 pub unsafe extern "C" fn skidline_peer_effects(
     peer: Peer,
     effects: *mut Effect,

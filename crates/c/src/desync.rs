@@ -13,7 +13,7 @@ use crate::result::copy_out;
 ///
 /// The fields are those of the game's `describe`, which is given the states as the folders have them.
 /// The last three arguments are those of skidline_peer_result_json.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_find_desync_v3")]
 pub unsafe extern "C" fn skidline_find_desync(
     game: *const Game,
     folders: *const *const c_char,

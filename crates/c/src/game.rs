@@ -17,7 +17,9 @@ const _: () = assert!(MAX_PAYLOAD == Details::MAX_PAYLOAD);
 pub const NO_TEAM: u8 = 255;
 /// Stands for no frame at all.
 pub const NO_FRAME: i32 = -1;
-const LARGEST_STATE: usize = 1 << 28;
+const _: () = assert!(sync::MAX_STATE_BYTES == 64 << 20);
+/// No callback's list is this long.
+const LONGEST_LIST: usize = 1 << 28;
 /// Stands in a ranking wherever the game writes no seat.
 const UNWRITTEN: u8 = u8::MAX;
 
@@ -40,7 +42,7 @@ pub struct Input {
 pub struct Game {
     /// Passed to each callback. It must outlive the peer.
     pub user: *mut c_void,
-    /// From 1 byte to 64 MiB, or no race will start.
+    /// From 1 byte to 64 MiB.
     pub state_size: usize,
     /// How many seats the game has, as the roster must.
     pub seats: usize,
@@ -134,8 +136,8 @@ impl Game {
         let game = unsafe { read(game, "game") }?;
         let problem = if game.start.is_none() || game.step.is_none() || game.ranking.is_none() {
             "the game needs start, step and ranking"
-        } else if !(1..=LARGEST_STATE).contains(&game.state_size) {
-            "state_size is not between 1 byte and 256 MiB"
+        } else if !(1..=sync::MAX_STATE_BYTES).contains(&game.state_size) {
+            "state_size is not between 1 byte and 64 MiB"
         } else if !(1..=MAX_SEATS).contains(&game.seats) {
             "seats is not between 1 and 12"
         } else {
@@ -183,7 +185,7 @@ fn list<T: Copy + Default>(
         write(items[first..].as_mut_ptr(), room)
     };
     let count = ask(room);
-    assert!(count < LARGEST_STATE, "a callback returned a length of {count}");
+    assert!(count < LONGEST_LIST, "a callback returned a length of {count}");
     if count >= room {
         ask(count + 1);
     }
@@ -310,7 +312,7 @@ impl sync::Game for Game {
 /// Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
 ///
 /// If a frame comes out differently, the code is INVALID and the error names the frame, and the field or byte.
-#[unsafe(export_name = "skidline_check_determinism_v2")]
+#[unsafe(export_name = "skidline_check_determinism_v3")]
 pub unsafe extern "C" fn skidline_check_determinism(
     game: *const Game,
     frames: u32,

@@ -19,7 +19,7 @@ pub struct Holdup {
 }
 
 /// Says who is missing and for how long yet, within 2 s of a race's losing its quorum.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_peer_holdup_v3")]
 pub unsafe extern "C" fn skidline_peer_holdup(peer: Peer, out: *mut Holdup) -> Code {
     let holdup = |player: &mut Player<Game>| {
         let (left_ms, missing) = player.holdup().map_or((-1, Seats::NONE), |it| {

@@ -18,31 +18,40 @@ fn staying() -> MutexGuard<'static, usize> {
 }
 
 /// Releases a game when it is dropped, even if that has broken its contract.
-struct Stay(Game);
+struct Release(Game);
+
+impl Drop for Release {
+    fn drop(&mut self) {
+        if let Some(release) = self.0.release {
+            crate::transport::call_back(|| unsafe { release(self.0.user) });
+        }
+    }
+}
+
+/// Counts one that has a thread of its own. A free that blocks is not counted, or its game could wait for itself.
+struct Stay;
 
 impl Stay {
-    fn of(player: &Player<Game>) -> Stay {
+    fn begin() -> Stay {
         *staying() += 1;
-        Stay(*player.game())
+        Stay
     }
 }
 
 impl Drop for Stay {
     fn drop(&mut self) {
-        if let Some(release) = self.0.release {
-            crate::transport::call_back(|| unsafe { release(self.0.user) });
-        }
         *staying() -= 1;
         GONE.notify_all();
     }
 }
 
-pub fn leave(mut player: Player<Game>) {
-    let may_move = player.game().release.is_some() && !player.is_done();
-    player.leave();
-    let stay = Stay::of(&player);
-    let in_this_order = (player, stay);
+pub fn leave(player: Player<Game>) {
+    let game = *player.game();
+    let mut leaver = (player, Release(game));
+    let may_move = game.release.is_some() && !leaver.0.is_done();
+    leaver.0.leave();
     if may_move {
+        let in_this_order = (leaver, Stay::begin());
         // With no thread to be had, it stays on this one: its vote comes first.
         let _ = thread::Builder::new().name("skidline leaver".into()).spawn(|| {
             IN_CALLBACK.set(true);
@@ -52,7 +61,7 @@ pub fn leave(mut player: Player<Game>) {
 }
 
 pub fn abandon(player: Player<Game>) {
-    let _stay = Stay::of(&player);
+    let _release = Release(*player.game());
     player.abandon();
 }
 

@@ -1,16 +1,22 @@
-//! Refuses programs that were compiled before any function's name had the number of its structs' layout.
+//! Refuses programs that were compiled for an earlier layout of the structs. Nothing that they pass may be read or written.
 //!
-//! Those had two layouts under the same names, so nothing that they pass may be read or written.
+//! The names with no number are of the two layouts from before there was one.
 
 use crate::boundary::{Code, guard};
 
 macro_rules! refuse {
     ($($function:ident),*) => {$(
-        #[unsafe(no_mangle)]
-        extern "C" fn $function() -> Code {
-            guard(|| Err(Code::OtherBuild.of(WHY)))
-        }
+        refuse!($function "");
+        refuse!($function "_v2");
     )*};
+    ($function:ident $layout:literal) => {
+        const _: () = {
+            #[unsafe(export_name = concat!(stringify!($function), $layout))]
+            extern "C" fn refuse() -> Code {
+                guard(|| Err(Code::OtherBuild.of(WHY)))
+            }
+        };
+    };
 }
 
 const WHY: &str = "this program was built for another release of Skidline: \

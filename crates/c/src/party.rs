@@ -187,7 +187,7 @@ fn tell(party: Party, call: impl FnOnce(&mut party::Party)) -> Code {
 }
 
 /// Founds a party, which anyone with its invitation may join. It can race at once, alone.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_party_host_v3")]
 pub unsafe extern "C" fn skidline_party_host(
     options: *const PartyOptions,
     out: *mut Party,
@@ -212,7 +212,7 @@ pub unsafe extern "C" fn skidline_party_host(
 }
 
 /// Joins a party. After a crash the same key and invitation bring a member back, and into its race if that is still on.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_party_join_v3")]
 pub unsafe extern "C" fn skidline_party_join(
     options: *const PartyOptions,
     invitation: *const c_char,
@@ -336,7 +336,7 @@ pub extern "C" fn skidline_party_sit_out(party: Party) -> Code {
 }
 
 /// Starts this player's end of the race, after GO. `data_path` and `one_thread` are as in SkidlineOptions.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_party_race_v3")]
 pub unsafe extern "C" fn skidline_party_race(
     party: Party,
     game: *const Game,

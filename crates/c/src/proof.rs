@@ -35,7 +35,7 @@ pub unsafe extern "C" fn skidline_peer_proof_json(
 }
 
 /// Checks such a proof, such as proof.json in a data folder, trusting only the roster.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_verify_proof_v3")]
 pub unsafe extern "C" fn skidline_verify_proof(
     proof_path: *const c_char,
     roster_path: *const c_char,

@@ -28,7 +28,7 @@ pub unsafe fn copy_out(whole: &str, text: *mut c_char, size: usize) -> Result<us
 }
 
 /// Checks the result that the peer holds once its status is FINISHED or VOID. It needs no disk.
-#[unsafe(export_name = "skidline_peer_result_v2")]
+#[unsafe(export_name = "skidline_peer_result_v3")]
 pub unsafe extern "C" fn skidline_peer_result(peer: Peer, out: *mut Statement) -> Code {
     let verify = |player: &mut Player<Game>| Statement::of(result(player)?, player.roster());
     unsafe { fill(out, || handles::with(peer, verify)) }

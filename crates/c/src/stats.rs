@@ -68,7 +68,7 @@ pub struct Stats {
 }
 
 /// Gives the figures. Cheap enough for every frame.
-#[unsafe(export_name = "skidline_peer_stats_v2")]
+#[unsafe(export_name = "skidline_peer_stats_v3")]
 pub unsafe extern "C" fn skidline_peer_stats(peer: Peer, out: *mut Stats) -> Code {
     let stats = || {
         let stats = handles::with(peer, |player| Ok(player.stats()))?;

@@ -31,7 +31,7 @@ pub struct Summary {
 }
 
 /// Gives the summary, at any time.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_peer_summary_v3")]
 pub unsafe extern "C" fn skidline_peer_summary(peer: Peer, out: *mut Summary) -> Code {
     let summarize = || {
         let it = handles::with(peer, |player| Ok(player.summary()))?;

@@ -133,6 +133,7 @@ static class Misuse
         while (!staying.SawRemoval && !stayer.Refresh(0).Done) Thread.Sleep(8);
         thread.Join();
         Expect(staying.SawRemoval);
+        if (!isTold) Throws<IOException>(Leavers.Wait);
         stayer.Abandon();
     }
 
@@ -144,6 +145,24 @@ static class Misuse
         Throws<IOException>(() => peer.Refresh(0));
         stayer.Abandon();
         Expect(peer.DisposeInBackground().Join(TimeSpan.FromSeconds(30)));
+    }
+
+    // The next peer may want its port at once.
+    static void APeerThatNobodyNeedsIsGoneWhenDisposeReturns(bool hasThrown)
+    {
+        var peer = InADuel(new Counter { IsFree = true }, "-9" + hasThrown, out var stayer, out _, out var pipe);
+        if (hasThrown)
+        {
+            FailASend(pipe);
+            Throws<IOException>(() => peer.Refresh(0));
+        }
+        else
+        {
+            for (peer.Leave(); !peer.Refresh(0).Done; Thread.Sleep(8)) stayer.Refresh(0);
+        }
+        peer.Dispose();
+        Expect(Leavers.AreDone);
+        stayer.Abandon();
     }
 
     static void ABrokenPeerIsDisposedOfInTheBackground()
@@ -200,14 +219,15 @@ static class Misuse
         stayer.Abandon();
     }
 
-    static void AGameThatDisposesOfItsLeaverDoesNotWaitForItself()
+    static void AGameThatDisposesOfItsLeaverDoesNotWaitForItself(bool runsOnAnyThread)
     {
-        var leaving = new Counter();
-        var leaver = InADuel(leaving, "-4", out var stayer);
+        var leaving = new Counter { IsFree = runsOnAnyThread };
+        var leaver = InADuel(leaving, "-4" + runsOnAnyThread, out var stayer);
         var hasReturned = new ManualResetEvent(false);
         leaving.Count = frame =>
         {
             leaver.Dispose();
+            Expect(Throws<SkidlineException>(Leavers.Wait).Code == Code.Busy);
             hasReturned.Set();
             return (byte)frame;
         };
@@ -217,14 +237,15 @@ static class Misuse
         stayer.Abandon();
     }
 
-    static void ATransportThatDisposesOfItsLeaverIsToldThatItIsBusy()
+    static void ATransportThatDisposesOfItsLeaverIsToldThatItIsBusy(bool runsOnAnyThread)
     {
-        var leaver = InADuel(new Counter(), "-6", out var stayer);
+        var leaver = InADuel(new Counter { IsFree = runsOnAnyThread }, "-6" + runsOnAnyThread, out var stayer);
         var thread = leaver.DisposeInBackground();
         var wasTold = new ManualResetEvent(false);
         Pipe.OnSend = pipe =>
         {
-            if (Throws<SkidlineException>(leaver.Dispose).Code == Code.Busy) wasTold.Set();
+            if (Throws<SkidlineException>(leaver.Dispose).Code == Code.Busy && Throws<SkidlineException>(Leavers.Wait).Code == Code.Busy)
+                wasTold.Set();
         };
         while (!wasTold.WaitOne(8)) Expect(!stayer.Refresh(0).Done);
         Pipe.OnSend = null;
@@ -241,6 +262,18 @@ static class Misuse
         var thread = new Thread(() => Throws<IOException>(leaver.Dispose));
         thread.Start();
         while (!thread.Join(8)) stayer.Refresh(0);
+        leaver.Dispose();
+        stayer.Abandon();
+    }
+
+    static void WhatAGameThrowsOnAnyThreadComesBackOnce()
+    {
+        var leaving = new Counter { IsFree = true };
+        var leaver = InADuel(leaving, "-10", out var stayer);
+        leaving.Count = frame => throw new IOException();
+        for (leaver.Dispose(); !Leavers.AreDone; Thread.Sleep(8)) stayer.Refresh(0);
+        Throws<IOException>(Leavers.Wait);
+        Leavers.Wait();
         leaver.Dispose();
         stayer.Abandon();
     }
@@ -303,6 +336,52 @@ static class Misuse
         foreach (var peer in peers) peer.Abandon();
     }
 
+    static Party[] PartyOfTwo(string name, string[] keys, out Pipe hosts)
+    {
+        ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
+        var invitation = Party.ClosedInvitation(name, keys);
+        var host = Party.Join(new PartyOptions { KeyPath = "zürich.key", Transport = hosts = new Pipe { In = back, Out = there } }, invitation);
+        var guest = Party.Join(new PartyOptions { KeyPath = "other.key", Transport = new Pipe { In = there, Out = back } }, invitation);
+        while (host.Members().Length < 2 || guest.Members().Length < 2) Thread.Sleep(8);
+        return new[] { host, guest };
+    }
+
+    // A second Dispose that did not wait would free the callbacks under the transport's thread.
+    static void APartyIsBusyWhileItIsDisposedOf(string[] keys)
+    {
+        var parties = PartyOfTwo("busy", keys, out var pipe);
+        ManualResetEvent isInItsTransport = new ManualResetEvent(false), mayGoOn = new ManualResetEvent(false);
+        Pipe.OnSend = it =>
+        {
+            if (it != pipe) return;
+            Expect(Throws<SkidlineException>(parties[0].Dispose).Code == Code.Busy);
+            isInItsTransport.Set();
+            mayGoOn.WaitOne();
+        };
+        isInItsTransport.WaitOne();
+        var told = new BlockingCollection<Code>();
+        for (var caller = 0; caller < 2; caller++)
+            new Thread(() =>
+            {
+                try { parties[0].Dispose(); told.Add(Code.Ok); }
+                catch (SkidlineException error) { told.Add(error.Code); }
+            }) { IsBackground = true }.Start();
+        Expect(told.Take() == Code.Busy);
+        mayGoOn.Set();
+        Expect(told.Take() == Code.Ok);
+        Pipe.OnSend = null;
+        foreach (var party in parties) party.Dispose();
+    }
+
+    static void WhatAPartysTransportThrowsComesBackOnce(string[] keys)
+    {
+        var parties = PartyOfTwo("thrown", keys, out var pipe);
+        FailASend(pipe);
+        Throws<IOException>(parties[0].Dispose);
+        Expect(Throws<SkidlineException>(parties[0].Start).Code == Code.BadHandle);
+        foreach (var party in parties) party.Dispose();
+    }
+
     static string Mistake(params byte[] ranking) => Throws<SkidlineException>(
         () => Race.CheckDeterminism(new Counter { Ranking = ranking }, 9, (frame, seat) => 0)).Message;
 
@@ -359,14 +438,25 @@ static class Misuse
         WriteRoster(keys);
         APeerIsBusyWhileItIsDisposedOf();
         WriteRoster(keys);
-        AGameThatDisposesOfItsLeaverDoesNotWaitForItself();
-        WriteRoster(keys);
         WhatAGameThrowsAsItLeavesComesBackOnce(true);
         WriteRoster(keys);
         WhatAGameThrowsAsItLeavesComesBackOnce(false);
         WriteRoster(keys);
-        ATransportThatDisposesOfItsLeaverIsToldThatItIsBusy();
-        AClosedPartyRacesOverItsOwnTransportEvenOnceItIsDisposedOf(keys.Split(new[] { '"', ',', ' ' }, StringSplitOptions.RemoveEmptyEntries));
+        WhatAGameThrowsOnAnyThreadComesBackOnce();
+        foreach (var either in new[] { false, true })
+        {
+            WriteRoster(keys);
+            AGameThatDisposesOfItsLeaverDoesNotWaitForItself(either);
+            WriteRoster(keys);
+            ATransportThatDisposesOfItsLeaverIsToldThatItIsBusy(either);
+            WriteRoster(keys);
+            APeerThatNobodyNeedsIsGoneWhenDisposeReturns(either);
+        }
+
+        var members = keys.Split(new[] { '"', ',', ' ' }, StringSplitOptions.RemoveEmptyEntries);
+        AClosedPartyRacesOverItsOwnTransportEvenOnceItIsDisposedOf(members);
+        APartyIsBusyWhileItIsDisposedOf(members);
+        WhatAPartysTransportThrowsComesBackOnce(members);
 
         var conviction = Race.VerifyProof("proof.json", "field.json");
         Expect(conviction.HasCheated(2) && !conviction.HasCheated(1));

@@ -8,7 +8,7 @@ const BINDING: &str = concat!(
 );
 
 /// How the names of the functions that take a struct end, and the hash of those structs. They change only together.
-const LAYOUT: (&str, &str) = ("_v2", "e11766253f104bb0");
+const LAYOUT: (&str, &str) = ("_v3", "e11766253f104bb0");
 
 fn words(code: &str) -> impl Iterator<Item = &str> {
     code.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|word| !word.is_empty())
@@ -68,9 +68,12 @@ fn no_struct_changes_unless_the_functions_that_take_one_are_renamed() {
 
     for function in code.split("SkidlineCode skidline_").skip(1) {
         let (name, parameters) = function.split_once('(').unwrap();
-        let plain = ["SkidlinePeer", "SkidlineLife", "SkidlinePublicKey"];
+        let plain = ["SkidlinePeer", "SkidlineParty", "SkidlineLife", "SkidlinePublicKey"];
         let takes_one =
             words(parameters).any(|it| it.starts_with("Skidline") && !plain.contains(&it));
         assert_eq!(name.ends_with(LAYOUT.0), takes_one, "{name}");
+        if let Some(short) = name.strip_suffix(LAYOUT.0) {
+            assert!(code.contains(&format!("#define skidline_{short} skidline_{name}")), "{name}");
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 #define _POSIX_C_SOURCE 200809L
 
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -132,6 +133,36 @@ static void a_game_with_release_is_freed_at_once_and_still_votes(void) {
     expect(released[1] == 1, "so is one that is abandoned");
 }
 
+static void wait_for_leavers(void *has_waited, void *state, int32_t frame, const SkidlineInput *inputs) {
+    step(NULL, state, frame, inputs);
+    EXPECT(OK, skidline_leavers_wait());
+    *(bool *)has_waited = true;
+}
+
+static void *free_peer(void *peer) {
+    EXPECT(OK, skidline_peer_free(*(SkidlinePeer *)peer));
+    return NULL;
+}
+
+static void a_game_whose_free_blocks_does_not_wait_for_itself(void) {
+    bool has_waited = false;
+    SkidlinePeer peers[2];
+    for (int seat = 0; seat < 2; seat++) {
+        SkidlineGame game = GAME;
+        game.details = NULL;
+        if (seat == 0) game.user = &has_waited, game.step = wait_for_leavers;
+        SkidlineOptions options = {.key_path = seat ? "1.key" : "0.key", .roster_path = "roster.json", .data_path = seat ? "1" : "0"};
+        EXPECT(OK, skidline_peer_join(&game, &options, &peers[seat]));
+    }
+    pthread_t thread;
+    expect(pthread_create(&thread, NULL, free_peer, &peers[0]) == 0, "a thread");
+    SkidlineRefresh refreshed = {.done = false};
+    for (uint8_t state; !refreshed.done; nanosleep(&(struct timespec){.tv_nsec = 8000000}, NULL))
+        EXPECT(OK, skidline_peer_refresh(peers[1], 0, NULL, &state, 1, &refreshed));
+    expect(pthread_join(thread, NULL) == 0 && has_waited, "its physics ran as it left");
+    EXPECT(OK, skidline_peer_abandon(peers[1]));
+}
+
 // Or a supervisor could run the race once for each child.
 static void a_forked_child_has_no_first_life(void) {
     int status;
@@ -166,5 +197,7 @@ int main(int argc, char **argv) {
     impossible_details();
     write_roster("left", argv + 1);
     a_game_with_release_is_freed_at_once_and_still_votes();
+    write_roster("blocked", argv + 1);
+    a_game_whose_free_blocks_does_not_wait_for_itself();
     return 0;
 }

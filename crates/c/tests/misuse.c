@@ -103,6 +103,8 @@ static void bad_joins(void) {
     REFUSED(BAD_ARGUMENT, game.step = NULL);
     REFUSED(BAD_ARGUMENT, game.state_size = 0);
     REFUSED(BAD_ARGUMENT, game.state_size = SIZE_MAX);
+    REFUSED(BAD_ARGUMENT, game.state_size = (64 << 20) + 1);
+    SAYS("64 MiB");
     REFUSED(BAD_ARGUMENT, game.seats = 3);
     REFUSED(BAD_ARGUMENT, options.data_path = NULL);
     REFUSED(BAD_ARGUMENT, options.listen = "nowhere");

@@ -419,9 +419,11 @@ fn misuse_and_panics_come_back_as_errors() {
 #[ignore = "needs a C compiler"]
 fn a_program_of_an_earlier_release_gets_an_error_and_keeps_its_memory() {
     let folder = tempfile::tempdir().unwrap();
-    let mut program = Command::new(compile("tests/outdated.c", "libskidline_c.so", folder.path()));
-    let race = "../../fixtures/saved-by-96d1da74/clean";
-    run(program.args(["data/result.json", "roster.json"]).current_dir(race));
+    for source in ["tests/outdated.c", "tests/v2/program.c"] {
+        let mut program = Command::new(compile(source, "libskidline_c.so", folder.path()));
+        let race = "../../fixtures/saved-by-96d1da74/clean";
+        run(program.args(["data/result.json", "roster.json"]).current_dir(race));
+    }
 }
 
 #[test]

@@ -130,55 +130,57 @@ namespace Skidline
         [DllImport(Library, CallingConvention = C)] static extern byte* skidline_last_error();
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_create_key(byte[] path, byte* hex);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_draw_life(byte* hex);
-        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_default_config_v2")]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_default_config_v3")]
         public static extern Code skidline_default_config(out Config config);
-        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_check_determinism_v2")]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_check_determinism_v3")]
         public static extern Code skidline_check_determinism(Game* game, uint frames, IntPtr input);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_find_desync_v3")]
         public static extern Code skidline_find_desync(Game* game, byte** folders, UIntPtr count, byte* text, UIntPtr size, out UIntPtr needed);
-        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_v2")]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_v3")]
         public static extern Code skidline_verify(byte[] resultPath, byte[] rosterPath, out Statement statement);
-        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_abandonment_v2")]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_abandonment_v3")]
         public static extern Code skidline_verify_abandonment(byte[] recordPath, byte[] rosterPath, out Abandoned abandoned);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_peer_abandonment_json(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
-        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_join_v2")]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_join_v3")]
         public static extern Code skidline_peer_join(Game* game, Options* options, out ulong peer);
-        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_refresh_v2")]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_refresh_v3")]
         public static extern Code skidline_peer_refresh(
             ulong peer, ulong input, byte* previous, byte* current, UIntPtr size, out Refresh refresh);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_read_controls(ulong peer, ulong input);
-        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_result_v2")]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_result_v3")]
         public static extern Code skidline_peer_result(ulong peer, out Statement statement);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_peer_result_json(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_peer_unsaved(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_responsive_config_v3")]
         public static extern Code skidline_responsive_config(out Config config);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_effects_v3")]
         public static extern Code skidline_peer_effects(ulong peer, Effect* effects, UIntPtr room, out UIntPtr count);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_peer_correction(ulong peer, byte* was, byte* now, UIntPtr size, out int frame);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_peer_proof_json(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_verify_proof_v3")]
         public static extern Code skidline_verify_proof(byte[] proofPath, byte[] rosterPath, out Conviction conviction);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_seat(ulong peer, out byte seat);
-        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_stats_v2")]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_stats_v3")]
         public static extern Code skidline_peer_stats(ulong peer, out Stats stats);
-        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_summary(ulong peer, out Summary summary);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_summary_v3")]
+        public static extern Code skidline_peer_summary(ulong peer, out Summary summary);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_reason(ulong peer, byte* text, UIntPtr size);
-        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_holdup(ulong peer, out Holdup holdup);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_peer_holdup_v3")]
+        public static extern Code skidline_peer_holdup(ulong peer, out Holdup holdup);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_finish_unranked(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_leave(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_free(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_abandon(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_leavers_wait();
 
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_host_v3")]
         public static extern Code skidline_party_host(PartyOptions* options, out ulong party);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_join_v3")]
         public static extern Code skidline_party_join(PartyOptions* options, byte[] invitation, out ulong party);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_closed_invitation(
@@ -187,17 +189,17 @@ namespace Skidline
         public static extern Code skidline_party_invitation(ulong party, byte* text, UIntPtr size, out UIntPtr needed);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_party_way_back(ulong party, byte* text, UIntPtr size, out UIntPtr needed);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_poll_v3")]
         public static extern Code skidline_party_poll(ulong party, News* news);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_overview_v3")]
         public static extern Code skidline_party_overview(ulong party, Overview* overview);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_last_start_v3")]
         public static extern Code skidline_party_last_start(ulong party, Start* start);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_members_v3")]
         public static extern Code skidline_party_members(ulong party, void* items, UIntPtr room, out UIntPtr count);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_seats_v3")]
         public static extern Code skidline_party_seats(ulong party, void* items, UIntPtr room, out UIntPtr count);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_cup_v3")]
         public static extern Code skidline_party_cup(ulong party, void* items, UIntPtr room, out UIntPtr count);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_party_send(ulong party, byte place, byte[] bytes, UIntPtr size);
@@ -215,7 +217,7 @@ namespace Skidline
         public static extern Code skidline_party_loaded(ulong party);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_party_sit_out(ulong party);
-        [DllImport(Library, CallingConvention = C)]
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_race_v3")]
         public static extern Code skidline_party_race(ulong party, Game* game, byte[] dataPath, byte oneThread, out ulong peer);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_party_score(ulong party, ulong peer);

@@ -185,12 +185,12 @@ unsafe fn ask<T>(
 }
 
 /// Gives the next piece of news. Call it until there is NONE, some times a second, in a race too.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_party_poll_v3")]
 pub unsafe extern "C" fn skidline_party_poll(party: Party, out: *mut News) -> Code {
     unsafe { ask(party, out, |it| Ok(it.party.poll().into())) }
 }
 
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_party_overview_v3")]
 pub unsafe extern "C" fn skidline_party_overview(party: Party, out: *mut Overview) -> Code {
     let look = |Membership { party, .. }: &mut Membership| {
         let (cup, settings) = (party.cup(), party.settings());
@@ -233,7 +233,7 @@ pub unsafe extern "C" fn skidline_party_way_back(
 }
 
 /// Says who is in, this player too. `members` gets at most `room`, and `count` how many there are.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_party_members_v3")]
 pub unsafe extern "C" fn skidline_party_members(
     party: Party,
     members: *mut Member,
@@ -252,7 +252,7 @@ pub unsafe extern "C" fn skidline_party_members(
 }
 
 /// Gives the race that this player is in, or was last in.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_party_last_start_v3")]
 pub unsafe extern "C" fn skidline_party_last_start(party: Party, out: *mut Start) -> Code {
     let look = |it: &mut Membership| {
         let start = it.party.last_start().ok_or(Error::NoRace)?;
@@ -271,7 +271,7 @@ pub unsafe extern "C" fn skidline_party_last_start(party: Party, out: *mut Start
 }
 
 /// Says who has each seat of that race, and what they chose. The last three arguments are as for the members.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_party_seats_v3")]
 pub unsafe extern "C" fn skidline_party_seats(
     party: Party,
     seats: *mut Person,
@@ -287,7 +287,7 @@ pub unsafe extern "C" fn skidline_party_seats(
 }
 
 /// Gives everyone who has a place in the cup, the leader first. The last three arguments are as for the members.
-#[unsafe(no_mangle)]
+#[unsafe(export_name = "skidline_party_cup_v3")]
 pub unsafe extern "C" fn skidline_party_cup(
     party: Party,
     scores: *mut Score,
