@@ -11,7 +11,7 @@ use skidline_sync::{Replay, Replayed};
 #[test]
 fn the_races_of_each_release_are_confirmed() {
     let mut app = climbing::app();
-    for release in ["saved-by-5b4cea25", "saved-by-96d1da74"] {
+    for release in ["saved-by-054b4d11", "saved-by-5b4cea25", "saved-by-96d1da74"] {
         let folder = Path::new("../../fixtures").join(release).join("bevy");
         let roster = RosterFile::read(&folder.join("roster.json")).unwrap().roster;
         let data = DataFolder::new(folder.join("data"));
