@@ -55,6 +55,8 @@ pub fn seat_file(file: RaceFile, seat: Seat) -> Option<String> {
         RaceFile::Replay => Some(replay_file(seat)),
         // Any seat's result has the rulings, and states are for whoever debugs that seat.
         RaceFile::Rulings | RaceFile::Divergence => None,
+        // A race that is over has a paper in place of the one, and its launcher writes the other there itself.
+        RaceFile::Holdup | RaceFile::Trace => None,
     }
 }
 
@@ -151,7 +153,7 @@ impl Record {
     pub fn read(folder: &Path) -> Result<Record, BadFile> {
         let roster_path = folder.join(ROSTER_FILE);
         if !is_there(&roster_path).map_err(|error| BadFile::new(&roster_path, error))?
-            && let Some(record) = players::read(&players::data_folders(folder))?
+            && let Some(record) = players::read(&players::data_folders(folder)?)?
         {
             return Ok(record);
         }
@@ -225,7 +227,7 @@ pub fn race_folders(folder: &Path) -> Result<Vec<PathBuf>, BadFile> {
             races.push((index, path));
         }
     }
-    if races.is_empty() && !players::data_folders(folder).is_empty() {
+    if races.is_empty() && !players::data_folders(folder)?.is_empty() {
         return Ok(vec![folder.to_owned()]);
     }
     if races.is_empty() {

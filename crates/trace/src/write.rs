@@ -40,8 +40,10 @@ pub fn open_to_append(path: &Path) -> io::Result<File> {
 /// The same for a path that a user has named, perhaps by mistake. Any other file is left alone.
 pub fn open_if_a_trace(path: &Path) -> io::Result<File> {
     let mut first = Vec::new();
-    if path.is_file() {
-        File::open(path)?.take(5).read_to_end(&mut first)?;
+    match path.metadata() {
+        Ok(it) if it.is_file() => _ = File::open(path)?.take(5).read_to_end(&mut first)?,
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+        _ => {}
     }
     // A power cut can leave zeros.
     let written = first.split(|&it| it == 0).next().unwrap_or_default();

@@ -6,7 +6,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_folders};
-use skidline_net::{DataFolder, FileError, RosterFile, is_there, parse_replay, paths_in, read_text};
+use skidline_net::{
+    DataFolder, FileError, RosterFile, is_there, parse_replay, paths_in, read_text,
+};
 use skidline_sync::{
     Change, Frame, InvalidReplay, Outcome, RaceResult, Recording, Replay, Replayed, Roster, Rulings,
 };

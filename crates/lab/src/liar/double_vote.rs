@@ -23,7 +23,9 @@ pub(super) struct DoubleVote {
 fn rival(ruling: &Ruling) -> Ruling {
     let mut rival = ruling.clone();
     match &mut rival {
-        Ruling::Strike(Strike { after, .. }) => *after = *after - 1,
+        Ruling::Strike(Strike { after, .. }) | Ruling::BareStrike { after, .. } => {
+            *after = *after - 1;
+        }
         Ruling::Resume { frame, .. } | Ruling::Record { frame, .. } => *frame = *frame + 1,
         Ruling::End(Outcome::Finished { ranking, .. }, _) => ranking.reverse(),
         Ruling::Start { lives, .. } => lives.0.rotate_left(1),

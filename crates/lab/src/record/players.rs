@@ -1,25 +1,28 @@
 //! The record of a game's own race, from the data folders of as many of its players as are at hand.
 
 use std::convert::Infallible;
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use skidline_net::DataFolder;
+use skidline_net::{DataFolder, is_there, list_folder};
 use skidline_sync::{PerSeat, Roster};
 
 use super::{BadFile, Record, json_line, read_abandonment, read_file, read_result, read_text};
 use crate::trace::{self, Settings};
 
 /// `folder` if it is a player's, or else those in it that are.
-pub fn data_folders(folder: &Path) -> Vec<PathBuf> {
-    let is_one = |path: &PathBuf| DataFolder::new(path).owner_path().is_file();
-    if is_one(&folder.into()) {
-        return vec![folder.into()];
+pub fn data_folders(folder: &Path) -> Result<Vec<PathBuf>, BadFile> {
+    let is_one = |path: &Path| {
+        let owner = DataFolder::new(path).owner_path();
+        is_there(&owner).map_err(|error| BadFile::new(&owner, error))
+    };
+    if is_one(folder)? {
+        return Ok(vec![folder.into()]);
     }
-    let inside = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
-    let mut found = Vec::from_iter(inside.filter(is_one));
-    found.sort();
-    found
+    let mut found = Vec::new();
+    for path in list_folder(folder).map_err(|error| BadFile::new(folder, error))? {
+        found.extend(is_one(&path)?.then_some(path));
+    }
+    Ok(found)
 }
 
 /// `None` if there are no `folders`.
