@@ -43,7 +43,6 @@ impl Mesh {
         let me = me.ok_or_else(|| io::Error::other("the node's key is not in the roster"))?;
         let (links, mut tasks) = (Arc::<Links>::default(), JoinSet::new());
         tasks.spawn_on(answer(links.clone(), roster.clone(), node.racers.clone()), node.runtime());
-<<<<<<< HEAD
         if !node.is_relay_only() {
             let open = addresses.iter().filter(|it| it.ip_addrs().next().is_some());
             let open = open.filter_map(|it| seat_of(roster, it.id)).collect();
@@ -52,11 +51,6 @@ impl Mesh {
         }
         let own = addresses.iter().find(|it| it.id == node.endpoint.id());
         let mut meetings = BTreeMap::<_, Vec<_>>::new();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-        let punches = punch::again(links.clone(), node.endpoint.clone(), node.relays());
-        tasks.spawn_on(punches, node.runtime());
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         for address in addresses {
             if let Some(seat) = seat_of(roster, address.id).filter(|&seat| seat != me) {
                 let own_relays = own.map(detour::relays_of).unwrap_or_default();

@@ -18,15 +18,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::time::{sleep, timeout};
 
 use crate::path_guard::PathGuard;
-<<<<<<< HEAD
 use crate::tunnel::{self, Directory, Mending};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::quic;
-use crate::tunnel::{self, Mending};
-=======
-use crate::quic;
-use crate::tunnel::{self, Mending};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use crate::worker::Worker;
 use crate::{detour, punch, quic};
 
@@ -205,12 +197,7 @@ impl Node {
     /// For a game's own lobby: connects to another node, which gets the other end from
     /// [`guests`](Node::guests).
     ///
-<<<<<<< HEAD
     /// Under heavy loss this node may itself close the connection as it opens. Visit again then.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-    /// Under heavy loss either node may itself close the connection. Visit again then.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     pub fn visit(
         &self,
         host: EndpointAddr,

@@ -3,13 +3,7 @@
 //! They are TCP, which waits ever longer to resend: after an outage of 7 s, another 6. iroh also waits ever longer to dial
 //! a relay that was down. Either outlasts the rejoin window, and a proxy is the one way that iroh gives to those sockets.
 
-<<<<<<< HEAD
 use std::collections::{HashMap, VecDeque};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use std::collections::VecDeque;
-=======
-use std::collections::VecDeque;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use std::future::pending;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -21,13 +15,7 @@ use iroh::dns::DnsResolver;
 use skidline_net::fresh_life;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-<<<<<<< HEAD
 use tokio::sync::{Mutex, Notify, watch};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use tokio::sync::Notify;
-=======
-use tokio::sync::{Notify, watch};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use tokio::task::{JoinHandle, JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 

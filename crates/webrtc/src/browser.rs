@@ -19,15 +19,9 @@ use web_sys::{BinaryType, Event, MessageEvent, WebSocket};
 
 use crate::ice::host_and_port;
 use crate::letter::LONGEST_MESSAGE;
-<<<<<<< HEAD
-use crate::switchboard::{DIAL_TIMEOUT, Switchboard};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::switchboard::Switchboard;
-=======
 use crate::servers::refusal;
-use crate::switchboard::Switchboard;
+use crate::switchboard::{DIAL_TIMEOUT, Switchboard};
 use crate::{IceServer, Meeting};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 pub use clock::{now, refresh_time};
 use connection::{Context, Rtc};
 use events::{Alarm, Listener};

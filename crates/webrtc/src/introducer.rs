@@ -14,15 +14,8 @@ use axum::Router;
 use axum::body::Bytes;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::extract::{ConnectInfo, Path, State};
-<<<<<<< HEAD
-use axum::http::StatusCode;
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, HeaderValue};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use axum::http::header::{CACHE_CONTROL, HeaderValue};
-=======
-use axum::http::header::{CACHE_CONTROL, HeaderValue};
-use axum::http::{Extensions, HeaderMap};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+use axum::http::{Extensions, HeaderMap, StatusCode};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -81,19 +74,7 @@ impl Introducer {
     ///
     /// It fails at once on a server that fails its [check](IceServer::check).
     pub fn serve(self, listener: TcpListener) -> io::Result<()> {
-<<<<<<< HEAD
-        IceServer::check_all(&self.ice_servers)?;
-        let hall = Arc::new(Hall { ice_servers: self.ice_servers, rooms: Mutex::default() });
-        let mut routes = Router::new()
-            .route("/meet/{room}", get(upgrade).head(sign_of_life))
-            .with_state(hall.clone());
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        IceServer::check_all(&self.ice_servers)?;
-        let hall = Arc::new(Hall { ice_servers: self.ice_servers, rooms: Mutex::default() });
-        let mut routes = Router::new().route("/meet/{room}", get(upgrade)).with_state(hall.clone());
-=======
         let (hall, mut routes) = Hall::open(self.clone())?;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         if let Some(folder) = self.page {
             let files = ServeDir::new(folder).precompressed_gzip();
             routes = routes.fallback_service(files).layer(map_response(revalidate));
@@ -180,7 +161,8 @@ impl Hall {
     fn open(settings: Introducer) -> io::Result<(Arc<Hall>, Router)> {
         let hall = Arc::new(Hall { settings, rooms: Mutex::default() });
         IceServer::check_all(&hall.servers("anyone"))?;
-        Ok((hall.clone(), Router::new().route("/meet/{room}", get(upgrade)).with_state(hall)))
+        let routes = Router::new().route("/meet/{room}", get(upgrade).head(sign_of_life));
+        Ok((hall.clone(), routes.with_state(hall)))
     }
 
     fn servers(&self, user: &str) -> Vec<IceServer> {

@@ -8,14 +8,9 @@ mod clock;
 mod connection;
 mod guard;
 mod mesh;
-<<<<<<< HEAD
-mod path;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 mod paths;
 mod relay;
 mod server;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 mod sockets;
 mod tunnel;
 
@@ -29,35 +24,16 @@ use futures_util::{SinkExt, StreamExt};
 use rustls::ClientConfig;
 use skidline_sync::{PublicKey, SecretKey, Time};
 use tokio::net::{UdpSocket, lookup_host};
-<<<<<<< HEAD
-use tokio::sync::{Notify, oneshot};
-use tokio::task::JoinSet;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use tokio::sync::{Notify, oneshot};
-=======
 use tokio::sync::{Notify, oneshot, watch};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{Connector, connect_async_tls_with_config};
 
-<<<<<<< HEAD
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::Meeting;
-=======
 use crate::Meeting;
 use crate::ice::host_and_port;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use crate::letter::LONGEST_MESSAGE;
-<<<<<<< HEAD
-use crate::switchboard::{DIAL_TIMEOUT, Switchboard};
-use crate::{IceServer, Meeting};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::switchboard::Switchboard;
-=======
-use crate::switchboard::{Switchboard, doorsteps};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+use crate::switchboard::{DIAL_TIMEOUT, Switchboard, doorsteps};
 use connection::Str0m;
 pub use mesh::{Mesh, Source};
 use server::Socket;
@@ -66,19 +42,14 @@ use sockets::Sockets;
 
 /// The longest sleep. A timer that another thread has set in between is late by at most this.
 const NAP: Duration = Duration::from_millis(25);
-<<<<<<< HEAD
+/// The same while a mesh has the sockets. It loses them if it does not read for this long, or a paused game would lose its links.
+const LEASE: Duration = Duration::from_millis(125);
 /// A socket gets a rest after this many in a row.
 const MOST_FAILED_READS: usize = 64;
 const REST: Duration = Duration::from_millis(3);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-/// The same while a mesh has the sockets. It loses them if it does not read for this long, or a paused game would lose its links.
-const LEASE: Duration = Duration::from_millis(125);
 /// How soon a name that was not found is looked up again.
 const LOOK_UP: Duration = Duration::from_secs(2);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 const REDIAL: Duration = Duration::from_millis(500);
-const LOOK_UP_AGAIN: Duration = Duration::from_secs(2);
 /// The introducer pings three times in this.
 const INTRODUCERS_SILENCE: Duration = Duration::from_secs(45);
 
@@ -153,7 +124,6 @@ impl Station {
         });
         runtime.spawn(find_servers(shared.clone()));
         runtime.spawn(keep_time(shared.clone()));
-        runtime.spawn(look_for_addresses(shared.clone()));
         runtime.spawn(stay_introduced(shared.clone(), meeting.socket_url()));
         let (alive, dropped) = oneshot::channel();
         std::thread::Builder::new()
@@ -263,15 +233,6 @@ impl Board {
     }
 }
 
-<<<<<<< HEAD
-async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()> {
-    let (local, socket) = (socket.local_addr()?, UdpSocket::from_std(socket)?);
-    let (mut buffer, mut failed_reads) = ([0; 2048], 0);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()> {
-    let (local, socket) = (socket.local_addr()?, UdpSocket::from_std(socket)?);
-    let mut buffer = [0; 2048];
-=======
 async fn read(shared: Arc<Shared>, socket: Socket) {
     let mut is_lent = shared.is_lent.subscribe();
     while is_lent.wait_for(|it| !it).await.is_ok() {
@@ -285,10 +246,9 @@ async fn read(shared: Arc<Shared>, socket: Socket) {
 /// The runtime knows the socket only while this runs. It would wake for each datagram, even with nobody waiting.
 async fn read_on(shared: &Shared, (local, socket): &Socket) -> io::Result<()> {
     let (socket, mut buffer) = (UdpSocket::from_std(socket.try_clone()?)?, [0; 2048]);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    let mut failed_reads = 0;
     loop {
         // Windows reports here that an earlier datagram found no port.
-<<<<<<< HEAD
         let Ok((length, source)) = socket.recv_from(&mut buffer).await else {
             failed_reads = (failed_reads + 1) % MOST_FAILED_READS;
             if failed_reads == 0 {
@@ -297,22 +257,9 @@ async fn read_on(shared: &Shared, (local, socket): &Socket) -> io::Result<()> {
             continue;
         };
         failed_reads = 0;
-        let mut is_for_the_race = false;
-        shared.act(|board| {
-            board.handle_datagram(source, local, &buffer[..length]);
-            is_for_the_race = board.has_datagram(true);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let Ok((length, source)) = socket.recv_from(&mut buffer).await else { continue };
-        let mut is_for_the_race = false;
-        shared.act(|board| {
-            board.handle_datagram(source, local, &buffer[..length]);
-            is_for_the_race = board.has_datagram(true);
-=======
-        let Ok((length, source)) = socket.recv_from(&mut buffer).await else { continue };
         let is_for_the_race = shared.act(|board| {
             board.handle_datagram(now(), source, *local, &buffer[..length]);
             board.has_any_for_race()
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         });
         if is_for_the_race {
             shared.arrived.notify_one();
@@ -343,20 +290,6 @@ async fn keep_time(shared: Arc<Shared>) {
     }
 }
 
-/// This machine may get a new address, and the introducer with it.
-async fn look_for_addresses(shared: Arc<Shared>) {
-    loop {
-        sleep(REDIAL).await;
-        bind_new(&shared);
-    }
-}
-
-fn bind_new(shared: &Arc<Shared>) {
-    for reader in lock(&shared.board).context.bind_new().unwrap_or_default() {
-        tokio::spawn(read(shared.clone(), reader));
-    }
-}
-
 async fn stay_introduced(shared: Arc<Shared>, url: String) {
     loop {
         if let Err(error) = converse(&shared, &url).await {
@@ -378,20 +311,10 @@ async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::er
         Some(Connector::Rustls(shared.tls.clone())),
     );
     let (mut socket, _) = timeout(DIAL_TIMEOUT, dial).await??;
-    lock(&shared.board).context.introduced_at = Some(socket.get_ref().get_ref().local_addr()?.ip());
     // The last connection may have been lost because this machine has moved to another network.
-<<<<<<< HEAD
-    bind_new(shared);
-    let (mut heard, mut is_first, mut lookups) = (Instant::now(), true, JoinSet::new());
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    for reader in lock(&shared.board).context.bind_new().unwrap_or_default() {
-        tokio::spawn(read(shared.clone(), reader));
-    }
+    let introduced_at = socket.get_ref().get_ref().local_addr()?.ip();
+    lock(&shared.board).context.handle_introduction(introduced_at);
     let (mut heard, mut is_first) = (Instant::now(), true);
-=======
-    lock(&shared.board).context.renew(true);
-    let (mut heard, mut is_first) = (Instant::now(), true);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let mut looks = interval(REDIAL / 2);
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -407,19 +330,7 @@ async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::er
                         shared.named.notify_one();
                     }
                 });
-<<<<<<< HEAD
-                if std::mem::take(&mut is_first) {
-                    for server in lock(&shared.board).servers().unwrap_or_default() {
-                        lookups.spawn(find_server(shared.clone(), server.clone()));
-                    }
-                }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-                if std::mem::take(&mut is_first) {
-                    tokio::spawn(find_servers(shared.clone()));
-                }
-=======
                 shared.stirred.notify_one();
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             }
             () = shared.posted.notified() => {
                 let letters = std::mem::take(&mut *lock(&shared.outbox));
@@ -435,25 +346,6 @@ async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::er
     }
 }
 
-<<<<<<< HEAD
-/// Looks its name up until that succeeds.
-async fn find_server(shared: Arc<Shared>, server: IceServer) {
-    let Some(host) = sockets::host_of(&server) else { return };
-    loop {
-        let found = lookup_host(&host).await.ok().and_then(|mut all| all.find(|it| it.is_ipv4()));
-        shared.act(|board| {
-            board.ice.note(&server, found.is_none().then_some("no IPv4 address was found for it"));
-            found.inspect(|&address| board.context.add_server(address, &server));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-async fn find_servers(shared: Arc<Shared>) {
-    let servers = lock(&shared.board).servers().unwrap_or_default().to_vec();
-    for server in servers {
-        let Some(host) = sockets::host_of(&server) else { continue };
-        let found = lookup_host(host).await.ok().and_then(|mut all| all.find(|it| it.is_ipv4()));
-        shared.act(|board| {
-            board.ice.note(&server, found.is_none().then_some("no IPv4 address was found for it"));
-            found.inspect(|&address| board.context.add_server(address, &server));
-=======
 async fn find_servers(shared: Arc<Shared>) {
     loop {
         let servers = lock(&shared.board).ice.usable.clone();
@@ -463,20 +355,11 @@ async fn find_servers(shared: Arc<Shared>) {
             let is_found = found.is_ok();
             shared.act(|board| board.context.add_server(found.unwrap_or_default(), server));
             is_found
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         });
-<<<<<<< HEAD
-        if found.is_some() {
-            return;
-        }
-        sleep(LOOK_UP_AGAIN).await;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
         let is_any_missing = futures_util::future::join_all(lookups).await.contains(&false);
         let _is_due =
             timeout(if is_any_missing { LOOK_UP } else { Duration::MAX }, shared.named.notified())
                 .await;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 }
 

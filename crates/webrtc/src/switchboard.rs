@@ -15,16 +15,10 @@ use skidline_sync::{Bytes, MAX_DATAGRAM, PublicKey, SecretKey, Time};
 
 use crate::allowance::Allowance;
 use crate::letter::{Body, Description, Down, Letter, Up, encode, hello_bytes};
-<<<<<<< HEAD
-use crate::{IceServer, Meeting, random};
-use stopgap::Stopgap;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::{IceServer, Meeting, random};
-=======
 use crate::servers::Servers;
 use crate::{IceServer, Meeting, NoPath, Trouble, random};
 use doorsteps::Courier;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+use stopgap::Stopgap;
 
 /// How long a call to the introducer may take. A fresh one is quicker than TCP's ever longer waits.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -51,6 +45,7 @@ const CONNECTIONS: Allowance = Allowance::new(4, Duration::from_secs(2));
 /// The first byte of a message on a data channel, which says whose it is.
 const FOR_THE_GAME: u8 = 0;
 const FOR_THE_RACE: u8 = 1;
+#[cfg(target_arch = "wasm32")]
 pub const LONGEST_ON_A_CHANNEL: usize = 1 + MAX_DATAGRAM;
 
 /// A datagram as it came in.
@@ -242,16 +237,6 @@ impl<C: Connection> Switchboard<C> {
     }
 
     pub fn send(&mut self, now: Time, to: &PublicKey, datagram: &[u8]) {
-<<<<<<< HEAD
-        let Some(peer) = self.peers.get_mut(to) else { return };
-        peer.send(now, Some(datagram));
-        let is_opening = peer.attempt.as_ref().is_some_and(|it| it.agreed.is_some());
-        if peer.role == Role::Seat && is_opening && !peer.is_linked(now) && peer.stopgap.take(now) {
-            self.post(*to, Body::Datagram(datagram.into()));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        if let Some(peer) = self.peers.get_mut(to) {
-            peer.send(now, Some(datagram));
-=======
         if let Some(peer) = self.peers.get_mut(to) {
             peer.send(now, Some(&[&[FOR_THE_GAME], datagram].concat()));
         }
@@ -259,10 +244,12 @@ impl<C: Connection> Switchboard<C> {
 
     /// Only for what a session has encrypted.
     pub fn send_for_race(&mut self, now: Time, to: &PublicKey, datagram: &[u8]) {
-        if let Some(peer) = self.peers.get_mut(to)
-            && peer.link.as_mut().is_some_and(|it| !it.connection.send_bare(now, datagram))
-        {
+        let Some(peer) = self.peers.get_mut(to) else { return };
+        if peer.link.as_mut().is_some_and(|it| !it.connection.send_bare(now, datagram)) {
             peer.send(now, Some(&[&[FOR_THE_RACE], datagram].concat()));
+        }
+        if self.is_introduced && peer.is_opening() && !peer.is_linked(now) && peer.stopgap.take(now) {
+            self.post(*to, Body::Datagram(datagram.into()));
         }
     }
 
@@ -292,7 +279,6 @@ impl<C: Connection> Switchboard<C> {
             failure.map_or(NoPath::Absent, |it| it.0)
         } else {
             NoPath::NoIntroducer
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
     }
 
@@ -412,7 +398,7 @@ impl<C: Connection> Switchboard<C> {
     /// Whether both ends know of any such connection, so that its handshake is under way.
     #[cfg(not(target_arch = "wasm32"))]
     pub fn is_opening(&self) -> bool {
-        self.peers.values().any(|peer| peer.attempt.as_ref().is_some_and(|it| it.agreed.is_some()))
+        self.peers.values().any(Peer::is_opening)
     }
 
     #[cfg(not(target_arch = "wasm32"))]
@@ -442,9 +428,9 @@ impl<C: Connection> Switchboard<C> {
     }
 
     fn handle_posted(&mut self, now: Time, from: PublicKey, datagram: Vec<u8>) {
-        if let Some(peer) = self.peers.get_mut(&from).filter(|it| it.role == Role::Seat) {
+        if let Some(peer) = self.peers.get_mut(&from).filter(|it| it.role() == Role::Seat) {
             peer.stopgap.handle_posted();
-            peer.take_in(now, datagram);
+            peer.take_in(now, true, datagram);
         }
     }
 
@@ -526,6 +512,10 @@ impl<C: Connection> Peer<C> {
         self.link.is_some() && now - self.heard < SILENCE
     }
 
+    fn is_opening(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|it| it.agreed.is_some())
+    }
+
     fn is_kept(&self, now: Time) -> bool {
         self.role() > Role::Stranger
             || self.was_released && self.link.is_some()
@@ -543,38 +533,20 @@ impl<C: Connection> Peer<C> {
         }
     }
 
-    fn take_in(&mut self, at: Time, datagram: Vec<u8>) {
-        self.inbox.extend((datagram.len() <= MAX_DATAGRAM).then_some((at, datagram)));
-        if self.inbox.len() > MOST_WAITING {
-            self.inbox.pop_front();
+    fn take_in(&mut self, at: Time, of_seat: bool, datagram: Vec<u8>) {
+        let is_taken = datagram.len() <= MAX_DATAGRAM && (!of_seat || self.races > 0);
+        let inbox = &mut self.inboxes[usize::from(of_seat)];
+        inbox.extend(is_taken.then_some((at, datagram)));
+        if inbox.len() > MOST_WAITING {
+            inbox.pop_front();
         }
     }
 
     fn tick(&mut self, now: Time) {
         if let Some(opened) = self.attempt.take_if(|it| it.connection.is_open()) {
-<<<<<<< HEAD
             self.stopgap.handle_link();
-            (self.link, self.heard) = (Some((opened.id, opened.connection)), now);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            (self.link, self.heard) = (Some((opened.id, opened.connection)), now);
-=======
             (self.link, self.heard, self.failure) = (Some(opened), now, None);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
-<<<<<<< HEAD
-        self.attempt.take_if(|it| it.agreed.is_some_and(|since| now - since > OPENING));
-        while let Some((at, message)) = self.link.as_mut().and_then(|(_, it)| it.poll_message()) {
-            self.heard = at;
-            message.into_iter().for_each(|datagram| self.take_in(at, datagram));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        self.attempt.take_if(|it| it.agreed.is_some_and(|since| now - since > OPENING));
-        while let Some((at, message)) = self.link.as_mut().and_then(|(_, it)| it.poll_message()) {
-            self.heard = at;
-            self.inbox.extend(message.filter(|it| it.len() <= MAX_DATAGRAM).map(|it| (at, it)));
-            if self.inbox.len() > MOST_WAITING {
-                self.inbox.pop_front();
-            }
-=======
         self.failure.take_if(|(_, at)| now - *at > 2 * OPENING);
         if let Some(failed) =
             self.attempt.take_if(|it| it.agreed.is_some_and(|since| now - since > OPENING))
@@ -587,15 +559,9 @@ impl<C: Connection> Peer<C> {
             self.link.as_mut().and_then(|it| it.connection.poll_message())
         {
             self.heard = self.heard.max(at);
-            let message = message.filter(|it| (1..=LONGEST_ON_A_CHANNEL).contains(&it.len()));
-            let Some(mut message) = message else { continue };
+            let Some(mut message) = message.filter(|it| !it.is_empty()) else { continue };
             let of_seat = message.remove(0) != FOR_THE_GAME;
-            let inbox = &mut self.inboxes[usize::from(of_seat)];
-            inbox.extend((!of_seat || self.races > 0).then_some((at, message)));
-            if inbox.len() > MOST_WAITING {
-                inbox.pop_front();
-            }
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+            self.take_in(at, of_seat, message);
         }
         self.link.take_if(|it| !it.connection.is_open());
         if now - self.sent >= KEEP_ALIVE {

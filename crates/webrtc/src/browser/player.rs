@@ -101,15 +101,9 @@ impl<G: Game> Player<G> {
     /// Call it in each `requestAnimationFrame` until it [is done](Player::is_done). It fails only if the game
     /// gives a [`BadRanking`](skidline_sync::BadRanking), and the player is then out of the race.
     pub fn refresh(&mut self, input: G::Input) -> io::Result<View<'_, G::State>> {
-<<<<<<< HEAD
         // A hidden tab's display has no refreshes.
         let began = if is_hidden() { now() } else { refresh_time() };
-        let mut talker = self.talker.borrow_mut();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let (began, mut talker) = (refresh_time(), self.talker.borrow_mut());
-=======
-        let (began, called, mut talker) = (refresh_time(), now(), self.talker.borrow_mut());
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        let (called, mut talker) = (now(), self.talker.borrow_mut());
         self.simulation.handle_refresh(began, input);
         talker.node.handle_feedback(self.simulation.poll_feedback());
         talker.turn();
@@ -151,8 +145,7 @@ impl<G: Game> Player<G> {
     /// Leaves the race. The rest may need this seat's vote, so go on refreshing until it [is done](Player::is_done).
     pub fn leave(&mut self) {
         self.simulation.mute();
-        self.with_node(Node::leave);
-        self.talker.borrow_mut().has_left = true;
+        self.talker.borrow_mut().leave();
     }
 
     /// Leaves, and lets the player drive on from the last settled state, with all in touch who do so too. The other seats have no inputs.
@@ -162,7 +155,7 @@ impl<G: Game> Player<G> {
     pub fn finish_unranked(&mut self) -> Result<(), NotOverdue> {
         let (seat, holdup) = (self.seat(), self.holdup());
         self.simulation.finish_unranked(seat, holdup)?;
-        self.with_node(Node::leave);
+        self.talker.borrow_mut().leave();
         Ok(())
     }
 
@@ -273,6 +266,11 @@ impl<G: Game> Player<G> {
 skidline_sync::impl_play!(Player);
 
 impl Talker {
+    fn leave(&mut self) {
+        self.node.leave();
+        self.has_left = true;
+    }
+
     fn handle_datagram(&mut self) {
         // With the race over it may be hidden, and its alarm then comes too seldom for the stragglers.
         if self.wake.is_some_and(|wake| wake.on_datagram || wake.at <= now()) {

@@ -56,7 +56,7 @@ impl<C: Connection> Switchboard<C> {
         let (Description { attempt, sdp }, kind): (_, fn(_) -> _) = match body {
             Body::Offer(it) => (it, Body::Offer),
             Body::Answer(it) => (it, Body::Answer),
-            Body::Mail(_) => return,
+            Body::Mail(_) | Body::Datagram(_) => return,
         };
         let Courier { doorsteps, outbox, .. } = &mut self.courier;
         let Some((doorsteps, plain)) = doorsteps.get(&to).zip(sdp::without_candidates(&sdp)) else {

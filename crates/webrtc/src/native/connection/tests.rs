@@ -117,70 +117,6 @@ fn a_link_that_was_cut_carries_again_before_its_race_is_given_up() {
     }
 }
 
-<<<<<<< HEAD
-/// And their addresses.
-fn two_ends() -> ([Str0m; 2], [SocketAddr; 2]) {
-    feigned::pass(Duration::ZERO);
-    let sockets = [(); 2].map(|()| Sockets::bind(Some([127, 0, 0, 1].into())).unwrap());
-    let addresses = sockets.each_ref().map(|it| it.candidates()[0].addr());
-    let mut caller = Str0m::new(&sockets[0], &[], None).unwrap();
-    let called = Str0m::new(&sockets[1], &[], Some(&caller.sdp)).unwrap();
-    caller.handle_answer(&called.sdp);
-    ([caller, called], addresses)
-}
-
-/// Gives two honest ends these addresses for `steps` of 10 ms, and says whether both then hear the other.
-fn talk(ends: &mut [Str0m; 2], addresses: [SocketAddr; 2], steps: u32, datagram: &[u8]) -> bool {
-    let mut heard = [0; 2];
-    for step in 0..steps {
-        feigned::pass(Duration::from_millis(10));
-        for (from, to) in [(0, 1), (1, 0)] {
-            ends[from].tick(&[Candidate::host(addresses[from], "udp").unwrap()]);
-            ends[from].send(Some(datagram));
-            for it in ends[from].poll_transmits() {
-                if [it.source, it.destination] == [addresses[from], addresses[to]] {
-                    ends[to].handle_datagram(it.source, it.destination, &it.contents);
-                }
-            }
-            while ends[to].poll_message().is_some() {
-                heard[to] = step;
-            }
-        }
-    }
-    heard.iter().all(|&step| step > steps - 10)
-}
-
-#[test]
-fn a_link_follows_either_end_to_each_new_address_and_back() {
-    for mover in [0, 1] {
-        let (mut ends, mut addresses) = two_ends();
-        let home = addresses[mover];
-        let [second, third] = [2, 3].map(|it| SocketAddr::from(([192, 0, 2, it], 9)));
-        for (moves, address) in [home, second, home, third, second, third].into_iter().enumerate() {
-            addresses[mover] = address;
-            assert!(
-                talk(&mut ends, addresses, 600, b"input"),
-                "end {mover} is lost after {moves} moves"
-            );
-        }
-    }
-}
-
-/// The datagrams are long enough to fill SCTP's window, so it sends nothing until its timeout.
-#[test]
-fn a_link_follows_an_end_that_moves_again_before_it_is_found() {
-    for mover in [0, 1] {
-        for steps in [200, 300, 400, 450] {
-            let (mut ends, mut addresses) = two_ends();
-            assert!(talk(&mut ends, addresses, 400, &[7; 100]));
-            addresses[mover] = ([192, 0, 2, 2], 9).into();
-            talk(&mut ends, addresses, steps, &[7; 100]);
-            addresses[mover] = ([192, 0, 2, 3], 9).into();
-            assert!(talk(&mut ends, addresses, 600, &[7; 100]), "end {mover}, after {steps} steps");
-        }
-    }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 /// Two that have been linked for a while, on the feigned clock. `edit` changes both descriptions.
 fn linked(edit: fn(&str) -> String) -> [Str0m; 2] {
     feigned::pass(Duration::ZERO);
@@ -258,5 +194,4 @@ fn acknowledgements_go_with_datagrams_even_after_an_outage_and_alone_if_none_fol
     // Every second packet is acknowledged at once, so the first end is left holding one.
     overhear(&mut ends, 1, |_, it| (0..2).for_each(|_| it.send(Some(b"hi"))));
     assert_eq!(sealed(overhear(&mut ends, 4, |_, _| ())), 1);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
