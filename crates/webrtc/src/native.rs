@@ -218,6 +218,7 @@ impl Board {
     /// Does what is due, and gives when to call again, which is `latest` at the latest.
     pub fn handle_time(&mut self, latest: Instant) -> Instant {
         let is_urgent = self.is_dialling() || self.connections().1.any(|it| it.is_lost());
+        self.context.wants_relays |= self.expects_links();
         let (sockets, connections) = self.connections();
         sockets.renew(is_urgent);
         sockets.tick();

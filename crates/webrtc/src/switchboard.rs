@@ -389,6 +389,12 @@ impl<C: Connection> Switchboard<C> {
         std::mem::take(&mut self.outbox)
     }
 
+    /// Whether it has a peer, or awaits some.
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn expects_links(&self) -> bool {
+        self.awaits_newcomers || !self.peers.is_empty()
+    }
+
     /// Whether any connection is yet to open.
     #[cfg(not(target_arch = "wasm32"))]
     pub fn is_dialling(&self) -> bool {

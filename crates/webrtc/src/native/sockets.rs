@@ -35,6 +35,8 @@ pub struct Sockets {
     introduced_at: Option<IpAddr>,
     /// Whether nothing may pass but through a relay.
     is_hidden: bool,
+    /// Relays count against a quota, so an endpoint takes none until it has a use for them.
+    pub wants_relays: bool,
     is_released: bool,
     /// None is ever taken out, as its address may come back.
     sockets: Vec<Socket>,
@@ -57,6 +59,7 @@ impl Sockets {
             only,
             introduced_at: None,
             is_hidden: false,
+            wants_relays: false,
             is_released: false,
             sockets: Vec::new(),
             addresses: Vec::new(),
@@ -169,7 +172,7 @@ impl Sockets {
         for at in 0..self.servers.len() {
             let server = &self.servers[at];
             let is_needed =
-                server.is_routed && !self.servers.iter().any(|it| it.stands_for(server));
+                self.wants_relays && server.is_routed && !self.servers.iter().any(|it| it.stands_for(server));
             self.diggers.extend(self.servers[at].tick(is_needed));
         }
         self.gather();
