@@ -248,7 +248,8 @@ impl<C: Connection> Switchboard<C> {
         if peer.link.as_mut().is_some_and(|it| !it.connection.send_bare(now, datagram)) {
             peer.send(now, Some(&[&[FOR_THE_RACE], datagram].concat()));
         }
-        if self.is_introduced && peer.is_opening() && !peer.is_linked(now) && peer.stopgap.take(now) {
+        if self.is_introduced && peer.is_opening() && !peer.is_linked(now) && peer.stopgap.take(now)
+        {
             self.post(*to, Body::Datagram(datagram.into()));
         }
     }

@@ -1,16 +1,20 @@
 //! The time as a connection reads it. A test or the fuzzer can take it over, for its own thread.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use skidline_sync::Time;
 
-/// For `str0m`.
+/// For `str0m`, and for the servers.
 pub fn instant() -> Instant {
     #[cfg(any(test, feature = "internals"))]
     if let Some((instant, _)) = feigned::read() {
         return instant;
     }
     Instant::now()
+}
+
+pub fn since(then: Instant) -> Duration {
+    instant() - then
 }
 
 /// For the switchboard.

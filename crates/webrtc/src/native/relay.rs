@@ -10,6 +10,7 @@ use turn_client_proto::stun::{self, agent};
 use turn_client_proto::udp::TurnClientUdp;
 
 use super::bare;
+use super::clock::{instant, since};
 
 /// A permission or a channel is asked for again after this. By then the last request has been refused or given up.
 const ASK_AGAIN: Duration = Duration::from_secs(45);
@@ -102,7 +103,7 @@ impl Relay {
     pub fn handle_event(&mut self, event: TurnEvent) {
         match event {
             TurnEvent::ChannelCreated(_, to) => self.channels.insert(to, None),
-            TurnEvent::ChannelCreateFailed(_, to) => self.channels.insert(to, Some(Instant::now())),
+            TurnEvent::ChannelCreateFailed(_, to) => self.channels.insert(to, Some(instant())),
             _ => None,
         };
     }
@@ -129,11 +130,11 @@ impl Relay {
 /// Whether to ask for `peer` now. If so, it is taken as asked for.
 fn is_due<T: Ord>(asked: &mut BTreeMap<T, Option<Instant>>, peer: T) -> bool {
     let is_due = match asked.get(&peer) {
-        Some(at) => at.is_some_and(|it| it.elapsed() > ASK_AGAIN),
+        Some(at) => at.is_some_and(|it| since(it) > ASK_AGAIN),
         None => asked.len() < MOST_PEERS,
     };
     if is_due {
-        asked.insert(peer, Some(Instant::now()));
+        asked.insert(peer, Some(instant()));
     }
     is_due
 }

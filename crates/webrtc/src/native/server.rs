@@ -14,6 +14,7 @@ use turn_client_proto::types::TurnCredentials;
 use turn_client_proto::types::message::ALLOCATE;
 use turn_client_proto::udp::TurnClientUdp;
 
+use super::clock::{instant, since};
 use super::relay::Relay;
 use super::tunnel::{Digger, Tunnel};
 use crate::IceServer;
@@ -77,7 +78,7 @@ impl Server {
             is_to_apply: true,
             family: AddressFamily::IPV4,
             failure: None,
-            began: Instant::now(),
+            began: instant(),
         }
     }
 
@@ -134,7 +135,7 @@ impl Server {
     /// Does what is due, and gives any new tunnel's work. One that is not `is_needed` asks for no new relay.
     pub fn tick(&mut self, is_needed: bool) -> Option<Digger> {
         // The way to it over UDP may be named a moment later.
-        let is_to_dig = is_needed && self.named.is_over_tcp() && self.began.elapsed() > HESITATION;
+        let is_to_dig = is_needed && self.named.is_over_tcp() && since(self.began) > HESITATION;
         let digger = if is_to_dig { self.dig() } else { None };
         if self.named.is_over_tcp() && self.tunnel.is_none() {
             return None;
@@ -142,14 +143,14 @@ impl Server {
         let now = self.time();
         let pace = self.relay.as_ref().and_then(Relay::pace_of_echoes);
         let is_due = self.asked.is_none_or(|it| {
-            self.silent_since.is_some() && it.elapsed() > ASK
-                || pace.is_some_and(|pace| it.elapsed() > pace)
+            self.silent_since.is_some() && since(it) > ASK
+                || pace.is_some_and(|pace| since(it) > pace)
         });
         if is_due && !is_needed && pace.is_none() && self.tunnel.is_some() {
             (self.tunnel, self.relay, self.applicant, self.silent_since) = Default::default();
             self.failure = None;
         } else if is_due && self.is_routed {
-            self.asked = Some(Instant::now());
+            self.asked = Some(instant());
             self.silent_since = self.silent_since.or(self.asked);
             self.send(&self.question.to_bytes());
             self.relay.as_mut().and_then(|it| it.poll_echo(now)).inspect(|it| self.send(it));
@@ -213,10 +214,10 @@ impl Server {
     }
 
     fn dig(&mut self) -> Option<Digger> {
-        if let Some((tunnel, since)) = &self.tunnel {
+        if let Some((tunnel, began)) = &self.tunnel {
             self.failure = tunnel.fate().or(self.failure);
-            let is_over = tunnel.fate().is_some() && since.elapsed() > ASK;
-            let is_stuck = self.is_silent_for(PATIENCE) && since.elapsed() > PATIENCE;
+            let is_over = tunnel.fate().is_some() && since(*began) > ASK;
+            let is_stuck = self.is_silent_for(PATIENCE) && since(*began) > PATIENCE;
             if !is_over && !is_stuck {
                 return None;
             }
@@ -224,13 +225,13 @@ impl Server {
         let url = &self.named.url;
         let name = url.starts_with("turns:").then(|| host_and_port(url).0.into());
         let (tunnel, digger) = Tunnel::new(self.socket.0, self.address, name).ok()?;
-        (self.tunnel, self.relay, self.applicant) = (Some((tunnel, Instant::now())), None, None);
+        (self.tunnel, self.relay, self.applicant) = (Some((tunnel, instant())), None, None);
         self.renew();
         Some(digger)
     }
 
     fn is_silent_for(&self, span: Duration) -> bool {
-        self.silent_since.is_some_and(|it| it.elapsed() > span)
+        self.silent_since.is_some_and(|it| since(it) > span)
     }
 
     fn send(&self, bytes: &[u8]) {
@@ -238,7 +239,7 @@ impl Server {
     }
 
     fn time(&self) -> stun::Instant {
-        stun::Instant::from_std(self.began)
+        stun::Instant::ZERO + since(self.began)
     }
 }
 

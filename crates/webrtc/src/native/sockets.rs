@@ -12,6 +12,7 @@ use str0m::Candidate;
 use str0m::net::Transmit;
 
 use super::bare::Inbox;
+use super::clock::{instant, since};
 use super::paths::Ends;
 use super::server::{Server, Socket};
 use super::tunnel::Digger;
@@ -67,7 +68,7 @@ impl Sockets {
             named: Vec::new(),
             servers: Vec::new(),
             candidates: Vec::new(),
-            renewed: Instant::now(),
+            renewed: instant(),
             diggers: Vec::new(),
             inbox: Inbox::default(),
         };
@@ -127,8 +128,8 @@ impl Sockets {
 
     /// Looks for new addresses and asks the servers anew, if that is due. It is sooner due if it `is_urgent`.
     pub fn renew(&mut self, is_urgent: bool) {
-        if self.renewed.elapsed() > if is_urgent { RENEWAL.0 } else { RENEWAL.1 } {
-            self.renewed = Instant::now();
+        if since(self.renewed) > if is_urgent { RENEWAL.0 } else { RENEWAL.1 } {
+            self.renewed = instant();
             self.route();
             self.servers.iter_mut().for_each(Server::renew);
         }
@@ -171,8 +172,9 @@ impl Sockets {
     pub fn tick(&mut self) {
         for at in 0..self.servers.len() {
             let server = &self.servers[at];
-            let is_needed =
-                self.wants_relays && server.is_routed && !self.servers.iter().any(|it| it.stands_for(server));
+            let is_needed = self.wants_relays
+                && server.is_routed
+                && !self.servers.iter().any(|it| it.stands_for(server));
             self.diggers.extend(self.servers[at].tick(is_needed));
         }
         self.gather();

@@ -422,3 +422,37 @@ fn a_link_that_is_given_up_comes_back_with_no_introducer() {
     world.run(25_000);
     assert!(world.boards[0].is_linked(world.now(), &key(1).public()), "known issue R407");
 }
+
+/// Has both seats send for 4 s, in which no connection opens. Gives how many datagrams came to each.
+fn heard_with_no_link(world: &mut World) -> [usize; 2] {
+    let (mut heard, now) = ([0; 2], world.now());
+    for own in [0, 1] {
+        world.boards[own].connect(now, key(1 - own).public(), Role::Seat);
+    }
+    for _ in 0..400 {
+        world.context.0.borrow_mut().iter_mut().for_each(|end| end.is_broken = true);
+        world.run(10);
+        let now = world.now();
+        for (own, board) in world.boards.iter_mut().enumerate() {
+            board.send_for_race(now, &key(1 - own).public(), b"input");
+            board.send(now, &key(1 - own).public(), b"chat");
+            heard[own] +=
+                usize::from(board.poll_datagram(true).is_some_and(|it| it.bytes == b"input"));
+            assert_eq!(board.poll_datagram(false), None, "the introducer could read that");
+        }
+    }
+    heard
+}
+
+#[test]
+fn a_seat_that_has_restarted_is_heard_by_letters_while_its_link_opens() {
+    let mut world = World::pair();
+    world.boards[1] = world.process(1);
+    let heard = heard_with_no_link(&mut world);
+    assert!(heard.iter().all(|it| (20..=30).contains(it)), "{heard:?}");
+}
+
+#[test]
+fn a_seat_is_not_heard_by_letters_before_its_first_link() {
+    assert_eq!(heard_with_no_link(&mut World::of(2)), [0; 2]);
+}

@@ -195,3 +195,98 @@ fn acknowledgements_go_with_datagrams_even_after_an_outage_and_alone_if_none_fol
     overhear(&mut ends, 1, |_, it| (0..2).for_each(|_| it.send(Some(b"hi"))));
     assert_eq!(sealed(overhear(&mut ends, 4, |_, _| ())), 1);
 }
+
+/// How two ends carry what they say.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    Bare,
+    Channel,
+    /// As to a tab, which takes nothing bare.
+    ChannelOnly,
+}
+
+const WAYS: [Way; 3] = [Way::Bare, Way::Channel, Way::ChannelOnly];
+
+/// Two that are yet to meet, and their addresses.
+fn two_ends(way: Way) -> ([Str0m; 2], [SocketAddr; 2]) {
+    feigned::pass(Duration::ZERO);
+    let edit = |sdp: &str| sdp.replace(BARE, if way == Way::ChannelOnly { "" } else { BARE });
+    let sockets = [(); 2].map(|()| Sockets::bind(Some([127, 0, 0, 1].into())).unwrap());
+    let addresses = sockets.each_ref().map(|it| it.candidates()[0].addr());
+    let mut caller = Str0m::new(&sockets[0], &[], None).unwrap();
+    let called = Str0m::new(&sockets[1], &[], Some(&edit(&caller.sdp))).unwrap();
+    caller.handle_answer(&edit(&called.sdp));
+    ([caller, called], addresses)
+}
+
+/// Gives two honest ends these addresses for `steps` of 10 ms, and says whether both then hear the other.
+fn talk(
+    (ends, way): (&mut [Str0m; 2], Way),
+    addresses: [SocketAddr; 2],
+    steps: u32,
+    datagram: &[u8],
+) -> bool {
+    let mut heard = [0; 2];
+    for step in 0..steps {
+        feigned::pass(Duration::from_millis(10));
+        for (from, to) in [(0, 1), (1, 0)] {
+            ends[from].tick(&[Candidate::host(addresses[from], "udp").unwrap()]);
+            match way {
+                Way::Bare => _ = ends[from].send_bare(now(), datagram),
+                Way::Channel | Way::ChannelOnly => ends[from].send(Some(datagram)),
+            }
+            let mut arrivals = ends[from].poll_transmits();
+            arrivals.retain(|it| [it.source, it.destination] == [addresses[from], addresses[to]]);
+            for it in arrivals {
+                if bare::is_bare(&it.contents) {
+                    ends[to].handle_accepted(now(), *it.contents == bare::mark(datagram, true));
+                    heard[to] = step;
+                } else {
+                    ends[to].handle_datagram(now(), (it.destination, it.source), &it.contents);
+                }
+            }
+            while ends[to].poll_message().is_some() {
+                heard[to] = step;
+            }
+        }
+    }
+    heard.iter().all(|&step| step > steps - 10)
+}
+
+fn follows_either_end_to_each_new_address_and_back(way: Way) {
+    for mover in [0, 1] {
+        let (mut ends, mut addresses) = two_ends(way);
+        let home = addresses[mover];
+        let [second, third] = [2, 3].map(|it| SocketAddr::from(([192, 0, 2, it], 9)));
+        for (moves, address) in [home, second, home, third, second, third].into_iter().enumerate() {
+            addresses[mover] = address;
+            let is_heard = talk((&mut ends, way), addresses, 600, b"input");
+            assert!(is_heard, "{way:?}: end {mover} is lost after {moves} moves");
+        }
+    }
+}
+
+/// The datagrams are long enough to fill SCTP's window, so it sends nothing until its timeout.
+fn follows_an_end_that_moves_again_before_it_is_found(way: Way) {
+    for mover in [0, 1] {
+        for steps in [20, 50, 100, 200, 300, 400, 450] {
+            let (mut ends, mut addresses) = two_ends(way);
+            assert!(talk((&mut ends, way), addresses, 400, &[7; 100]));
+            addresses[mover] = ([192, 0, 2, 2], 9).into();
+            talk((&mut ends, way), addresses, steps, &[7; 100]);
+            addresses[mover] = ([192, 0, 2, 3], 9).into();
+            let is_heard = talk((&mut ends, way), addresses, 600, &[7; 100]);
+            assert!(is_heard, "{way:?}: end {mover}, after {steps} steps");
+        }
+    }
+}
+
+#[test]
+fn a_link_follows_either_end_to_each_new_address_and_back() {
+    WAYS.into_iter().for_each(follows_either_end_to_each_new_address_and_back);
+}
+
+#[test]
+fn a_link_follows_an_end_that_moves_again_before_it_is_found() {
+    WAYS.into_iter().for_each(follows_an_end_that_moves_again_before_it_is_found);
+}
