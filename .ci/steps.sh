@@ -1,12 +1,14 @@
 # How `.ci/run` runs its steps. Source it under `set -euo pipefail`, with `$logs` naming an empty folder.
 
-# step COMMAND...: runs it, and prints how it ended and how long it took. A failure fails the run at its end, so one run shows them all.
+# step COMMAND...: runs it, and prints how it ended, its seconds and its CPU. A failure fails the run at its end, so one run shows them all.
 step() {
-    local began=$SECONDS status=0 log verdict
+    local began=$SECONDS status=0 log verdict cpu TIMEFORMAT='%0U + %0S'
     log=$(mktemp "$logs/XXXXXX.log")
     say "-- started: $*, in $log"
-    "$@" </dev/null >"$log" 2>&1 || status=$?
-    printf -v verdict '%-6s %4d s  %s' "$([ $status = 0 ] && echo ok || echo FAILED)" $((SECONDS - began)) "$*"
+    # In a shell of its own, whose only children are the step's.
+    cpu=$({ time "$@" </dev/null >"$log" 2>&1; } 2>&1) || status=$?
+    printf -v verdict '%-6s from %4d s  for %4d s  CPU %5d s  %s' \
+        "$([ $status = 0 ] && echo ok || echo FAILED)" $began $((SECONDS - began)) $((${cpu##*$'\n'})) "$*"
     echo "$verdict" >>"$logs/verdicts"
     [ $status = 0 ] || say $'\n'"== FAILED: $*, in $log" "$(excerpt "$log")" >>"$logs/failures"
     say "== $verdict" "$(counts "$log")"
@@ -30,33 +32,62 @@ excerpt() {
     tail -n 60 "$1" | cut -c 1-400
 }
 
-lanes=()
+# The command of each lane that has not been waited for, by its process.
+declare -A lanes=()
+
+# behind LANE: starts this command, and leaves its process in `$!`.
+behind() {
+    # With job control a lane is a process group that can be ended whole, and doesn't ignore SIGINT.
+    set -m
+    eval "$1" </dev/null &
+    set +m
+    lanes[$!]=$1
+}
+
+# await PROCESS...: waits for those lanes, unless that has been done.
+await() {
+    local lane
+    for lane; do
+        [ -v "lanes[$lane]" ] || continue
+        wait "$lane" || say $'\n'"== FAILED outside a step: ${lanes[$lane]}" >>"$logs/failures"
+        unset "lanes[$lane]"
+    done
+}
 
 # together LANE...: runs these commands side by side.
 together() {
-    local lane at=0
-    # With job control each lane is a process group that can be ended whole, and doesn't ignore SIGINT.
-    set -m
+    local lane these=()
     for lane; do
-        eval "$lane" </dev/null &
-        lanes+=($!)
+        behind "$lane"
+        these+=($!)
     done
-    set +m
-    for lane; do
-        wait "${lanes[at++]}" || say $'\n'"== FAILED outside a step: $lane" >>"$logs/failures"
-    done
-    lanes=()
+    await "${these[@]}"
+}
+
+# busy: the seconds for which the machine's cores have worked, in all.
+busy() { awk -v tick="$(getconf CLK_TCK)" '$1 == "cpu" { print int(($2 + $3 + $4 + $7 + $8) / tick) }' /proc/stat; }
+
+# longest_path: the step that ended last, after the one that ended last before it began, and so on. Only these can shorten the run.
+longest_path() {
+    awk '{ print $3 + $6, NR, $0 }' "$logs/verdicts" | sort -k1,1nr -k2,2nr |
+        awk 'NR == 1 || $1 <= began { began = $5; sub(/^[0-9]+ [0-9]+ /, ""); print }' | tac
 }
 
 conclude() {
-    local status=$? lane
-    for lane in "${lanes[@]}"; do kill -- "-$lane" 2>/dev/null || true; done
+    local status=$? lane worked=$(($(busy) - busy_before))
+    for lane in "${!lanes[@]}"; do kill -- "-$lane" 2>/dev/null || true; done
+    # Nobody has seen how those would have ended.
+    [ ${#lanes[@]} = 0 ] || [ $status != 0 ] || status=1
     [ $status != 0 ] || [ ! -s "$logs/failures" ] || status=1
     printf '\n== %s after %d s\n' "$([ $status = 0 ] && echo passed || echo FAILED)" $SECONDS
+    cat "$logs/verdicts"
+    printf '\n== The machine worked for %d s, which would fill its %d cores for %d s. The longest path:\n' $worked "$(nproc)" $((worked / $(nproc)))
+    longest_path
     # What failed comes last, since a long output may be kept only in part.
-    cat "$logs/verdicts" "$logs/failures"
+    cat "$logs/failures"
     exit $status
 }
+busy_before=$(busy)
 : >"$logs/verdicts" >"$logs/failures"
 trap conclude EXIT
 trap 'exit 130' INT TERM HUP
