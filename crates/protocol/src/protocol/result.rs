@@ -167,6 +167,7 @@ pub fn finisher(
         let last = decisions.iter().rfind(|it| it.seat == seat && it.frame <= at);
         last.is_none_or(|it| it.change == Change::Readmit) && had_a_player(seat, at)
     };
+    let gone = roll.undriven_since(seat).map_or(gone, |since| since.min(gone));
     let at = crossed[seat].filter(|&at| at < gone && had_a_player(seat, at))?;
     let no_later = Seats::ALL.without(seat).filter(|it| crossed[it].is_some_and(|its| its <= at));
     let ahead =

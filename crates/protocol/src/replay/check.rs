@@ -198,7 +198,8 @@ pub fn confirm_end<G: Game>(
     // The ranking goes by the log's removals, so those must follow from the marks too.
     let ((log, roll), lineup) = (record, record.0.lineup());
     let was_gone = |&(gone, seat): &(Frame, Seat)| {
-        !roll.played().contains(seat) && roll.last_counted(seat).0 < gone
+        (!roll.played().contains(seat) || roll.forfeits_from(seat).is_some())
+            && roll.last_counted(seat).0 < gone
     };
     let kept = lineup.members() - roll.members() - roll.played();
     // One that crossed the line before it went keeps that place, and has no window at the finish.
@@ -235,13 +236,13 @@ fn has_charges(statement: &Statement, roll: &Roll) -> bool {
 
 /// Checks that the log has recorded only what the roll `made`. The frames of removals order the last places.
 fn confirm_records(log: &Log, roll: &Roll, made: &[Decision]) -> Result<(), InvalidReplay> {
-    // A window that was open at the last frame closes after the inputs that a replay needs.
-    let closes_a_window = |it: &Decision| {
-        let since = roll.out_since(it.seat);
+    // No input shows whether a seat that was out at the last frame has countersigned it.
+    let is_forfeit = |it: &Decision| {
+        let since = roll.forfeits_from(it.seat);
         since.is_some_and(|since| *it == Decision::new(it.seat, Change::Remove, since, it.why))
     };
     let mut recorded = (1..log.height()).flat_map(|height| log.decisions(height));
-    match recorded.find(|it| !made.contains(it) && !closes_a_window(it)) {
+    match recorded.find(|it| !made.contains(it) && !is_forfeit(it)) {
         Some(it) => Err(InvalidReplay::OtherEnd { frame: it.frame, what: "list of rulings" }),
         None => Ok(()),
     }

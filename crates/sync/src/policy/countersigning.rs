@@ -1,0 +1,48 @@
+//! When this peer countersigns, and what it knows of the [`Absentees`] at the finish.
+
+use super::{Facts, ending};
+use crate::finish::absentees::{Absentees, awaited};
+use crate::protocol::checkpoint::{Checkpoint, Countersign};
+use crate::{PerSeat, Seats};
+
+/// The newest certificate, if this seat's player is there and may have had no hand in its frame.
+///
+/// A peer with no state can't tell which frame is the last, so it signs each. Ask only when the game has just run, or
+/// has come to the last frame.
+pub fn due(facts: &Facts) -> Option<Countersign> {
+    let Checkpoint { frame, state, .. } = facts.checkpoints.newest()?.body;
+    let roll = facts.history().at(frame).filter(|_| !facts.recovery.has_lost_state());
+    let is_due = roll.is_none_or(|it| it.forfeits_from(facts.me).is_some())
+        && !facts.checkpoints.countersigners(frame).contains(facts.me)
+        && !ending::reports_leaving(facts)
+        && facts.finish.ending().is_none();
+    is_due.then_some(Countersign { frame, state })
+}
+
+/// Whether its game has come to the last frame, and this seat must countersign that.
+pub fn is_awaited(facts: &Facts) -> bool {
+    let last = facts.simulation.finish().and(facts.history().at(facts.simulation.settled()));
+    last.is_some_and(|it| awaited(it, facts.simulation.crossed()).contains(facts.me))
+}
+
+/// Whether its game has come to the last frame, and anyone can countersign that.
+pub fn is_open(facts: &Facts) -> bool {
+    facts.simulation.is_over()
+        && facts.checkpoints.certificate(facts.simulation.settled()).is_some()
+}
+
+/// `None` until its game has come to the last frame.
+pub fn absentees<'a>(facts: &Facts<'a>) -> Option<Absentees<'a>> {
+    let last = facts.simulation.finish().and(facts.history().at(facts.simulation.settled()))?;
+    let absent = Seats::ALL.filter(|seat| last.forfeits_from(seat).is_some());
+    Some(Absentees {
+        last,
+        rules: facts.history().rules(),
+        crossed: facts.simulation.crossed(),
+        members: facts.lineup().members(),
+        countersigners: facts.checkpoints.countersigners(last.frame()),
+        excused: absent.filter(|seat| ending::is_excused(facts, seat)),
+        certified_for: facts.finish.certified_for(),
+        missed_for: PerSeat::from_fn(|seat| facts.attendance.witness().missed_for(seat)),
+    })
+}
