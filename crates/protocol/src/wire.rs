@@ -5,7 +5,9 @@ pub use crate::base::time::{Beat, FRAME};
 pub use crate::base::{Few, sorted};
 pub use crate::protocol::agreement::{Agreement, Ballot, Opinion, Round};
 pub use crate::protocol::chain::{CHAIN, Chain, ChainLink};
-pub use crate::protocol::checkpoint::{Checkpoint, CheckpointCertificate, CheckpointVote, Countersign};
+pub use crate::protocol::checkpoint::{
+    Checkpoint, CheckpointCertificate, CheckpointVote, Countersign,
+};
 pub use crate::protocol::halts::{Complaint, Halt, Halts, Progress, Turn};
 pub use crate::protocol::holdings::{Holdings, MOST_HELD, holdings};
 pub use crate::protocol::join_request::JoinRequest;

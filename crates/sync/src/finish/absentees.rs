@@ -72,7 +72,8 @@ impl Absentees<'_> {
 
     fn due_within(&self, beats: i32) -> Seats {
         let waited = |seat: Seat| self.missed_for[seat].max(self.certified_for - ANSWER);
-        self.unsigned().filter(|seat| self.rules.outlasts_window(waited(seat).saturating_add(beats)))
+        self.unsigned()
+            .filter(|seat| self.rules.outlasts_window(waited(seat).saturating_add(beats)))
     }
 
     fn removal(&self, seats: Seats) -> Option<Ruling> {

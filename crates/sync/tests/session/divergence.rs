@@ -44,7 +44,6 @@ fn a_big_state_that_is_wrong_again_is_fetched() {
     assert!(table.statement(0..4).removed.is_empty());
 }
 
-<<<<<<< HEAD
 #[test]
 fn a_duellist_that_repairs_a_glitch_has_both_states_and_its_rival_neither() {
     for seats in [2, 3] {
@@ -103,8 +102,8 @@ fn a_repair_takes_the_screen_back_by_at_most_two_frames() {
     });
     assert!(table.peers[0].session.node().last_divergence().is_some());
     assert!(furthest_back.get() <= 2, "{} frames", furthest_back.get());
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+}
+
 /// The frames of a seat's footage, and the first in which it has gone wrong.
 fn footage(table: &Table, seat: usize) -> (Vec<i32>, Option<i32>) {
     let (game, footage) = (table.game(seat), table.peers[seat].session.node().footage().unwrap());
@@ -143,5 +142,4 @@ fn in_a_split_of_big_states_every_seat_has_every_frame_within_seconds() {
     for seat in 0..8 {
         assert_eq!(footage(&table, seat), (Vec::from_iter(-1..=120), (seat < 4).then_some(70)));
     }
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

@@ -87,21 +87,13 @@ fn report(need: Need, redundancy: Redundancy) -> Report {
         need,
         redundancy,
         decided: 11,
-<<<<<<< HEAD
-        digest: Bytes([12; _]),
-        legacy: Legacy { waited: 1, is_partial: true, spent: 3 },
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        digest: Bytes([12; _]),
-        legacy: Legacy { waited: 1, is_partial: true },
-=======
         pledge: Pledge {
             digest: Bytes([12; _]),
             print: Bytes([13, 14]),
             acknowledged: Some(PerSeat::usual(|seat| 4 * u8::from(seat))),
             is_stopped: true,
         },
-        legacy: Legacy { waited: 1, is_partial: true },
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        legacy: Legacy { waited: 1, is_partial: true, spent: 3 },
         relays: Relays { needed, standby },
         unanchored,
         heard,

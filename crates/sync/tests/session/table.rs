@@ -25,16 +25,14 @@ pub struct Peer {
 }
 
 impl Peer {
-<<<<<<< HEAD
     /// Has the session read these controls in the next step.
     pub fn press(&mut self, controls: u64) {
         self.holding = Some(controls);
         self.wake = Some(Wake { at: Time(0), on_datagram: false });
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+    }
+
     pub fn is_done(&self) -> bool {
         self.wake.is_none()
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 }
 
@@ -44,15 +42,9 @@ pub struct Table {
     pub loses: fn(usize, usize, u64) -> bool,
     roster: Roster,
     pub now: Time,
-<<<<<<< HEAD
-    pub in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
-=======
     /// When a wait fails the test.
     pub give_up: Time,
-    in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    pub in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
 }
 
 impl Table {

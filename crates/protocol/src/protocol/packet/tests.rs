@@ -145,16 +145,8 @@ fn a_report_is_fourteen_bytes_in_a_calm_race_and_loses_nothing_in_any() {
         spread: 9,
         height: u32::MAX,
         need: Need::Leave,
-<<<<<<< HEAD
-        redundancy: Redundancy::Double,
-        legacy: Legacy { waited: 2, is_partial: true, spent: 3 },
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        redundancy: Redundancy::Double,
-        legacy: Legacy { waited: 2, is_partial: true },
-=======
         redundancy: Redundancy::Sometimes,
-        legacy: Legacy { waited: 2, is_partial: true },
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        legacy: Legacy { waited: 2, is_partial: true, spent: 3 },
         relays: Relays { needed: seats("2"), standby: seats("3") },
         unanchored: seats("4"),
         heard: seats("5"),

@@ -432,7 +432,6 @@ fn marks_that_vouched_for_a_seat_before_its_strike_do_not_bring_it_back() {
 
 #[test]
 fn liars_who_leave_remove_nobody_with_their_last_marks() {
-<<<<<<< HEAD
     let mut race = Race { roll: Roll::new(seats("0123456"), seats("012345")), ..Race::full() };
     let accuse = |mark: &mut Mark| (mark.expired, mark.unheard) = (seats("6"), seats("6"));
     race.run_to(0).say("012", accuse).leave("012");
@@ -455,8 +454,10 @@ fn a_replay_of_version_5_times_windows_as_that_did() {
     };
     assert_eq!([5, 6].map(|it| is_kept(it, "01234", "123", "")), [true, false]);
     assert_eq!([5, 6].map(|it| is_kept(it, "0123456", "123", "123")), [false, true]);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+}
+
+#[test]
+fn no_minority_that_leaves_removes_anybody_with_its_last_marks() {
     let mut removed = Vec::new();
     for (n, is_missed) in (4..=12).flat_map(|n| [(n, false), (n, true)]) {
         let (all, liars) = (Seats::first(n), Seats::first(minority(n)));
@@ -473,5 +474,4 @@ fn a_replay_of_version_5_times_windows_as_that_did() {
         }
     }
     assert_eq!(removed, []);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

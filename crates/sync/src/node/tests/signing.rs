@@ -36,14 +36,8 @@ fn the_stalls_of_the_screen_are_blamed_on_the_seat_that_it_waits_for() {
             news: vec![News::Stalled],
             settled,
             shown,
-<<<<<<< HEAD
             has_run: true,
-            emptied: vec![],
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            emptied: vec![],
-=======
             emptied: Default::default(),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         });
     }
     rig.node.sign_inputs();
@@ -65,14 +59,8 @@ fn a_stall_for_a_verdict_is_blamed_on_the_late_seat_and_never_on_a_juror() {
                 news: vec![News::Stalled],
                 settled,
                 shown,
-<<<<<<< HEAD
                 has_run: true,
-                emptied: vec![],
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-                emptied: vec![],
-=======
                 emptied: Default::default(),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             });
         }
         rig.node.sign_inputs();

@@ -118,7 +118,6 @@ fn in_the_countdown_a_clock_creeps_toward_two_that_are_well_ahead() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn a_clock_whose_jump_was_undone_listens_again_at_once() {
     let is_deaf = |ceiling| {
         let mut clock = measured(&[-70; 7]);
@@ -127,8 +126,9 @@ fn a_clock_whose_jump_was_undone_listens_again_at_once() {
         NOW < clock.deaf_until
     };
     assert_eq!([100, 200].map(is_deaf), [false, true]);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+}
+
+#[test]
 fn in_the_countdown_it_goes_all_the_way_to_half_of_the_seats_if_it_hears_no_other() {
     let moved = |(gaps_ms, frame): (&[i64], i32)| {
         let mut clock = Clock { frame: Frame(frame), ..measured(gaps_ms) };
@@ -139,5 +139,4 @@ fn in_the_countdown_it_goes_all_the_way_to_half_of_the_seats_if_it_hears_no_othe
     let gaps = [-900, -900, -900, -200, 0];
     let cases = [(&gaps[..4], -16), (&gaps[..4], -15), (&gaps[..], -16), (&gaps[..3], -16)];
     assert_eq!(cases.map(moved), [-200, -100, -100, 0]);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
