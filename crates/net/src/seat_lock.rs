@@ -45,7 +45,7 @@ pub struct SeatLock {
 /// Whether a launch is running that went on while this process was frozen.
 #[derive(Debug, Default)]
 struct Passing {
-    at_the_last_beat: AtomicBool,
+    is_passed_over: AtomicBool,
     since_last_asked: AtomicBool,
     /// At the last beat, that launch had raced in the seat, and was not frozen itself.
     has_the_seat: AtomicBool,
@@ -96,9 +96,9 @@ impl SeatLock {
         }
     }
 
-    /// Whether, at the last beat, a launch was running that had gone on while this process was frozen.
+    /// Whether a launch is running that went on while this process was frozen. It looks at each beat, and twice a second without.
     pub fn is_passed_over(&self) -> bool {
-        self.passing.at_the_last_beat.load(Relaxed)
+        self.passing.is_passed_over.load(Relaxed)
     }
 
     /// Whether that was so at any beat since the last call. Such a launch may have had the seat, and be started again.
@@ -176,7 +176,16 @@ fn keep(
     let _it_may_have_gone_on = answer.send(Some(Ok(files.iter().any(|it| !it.1))));
     let _they_are_only_empty_files = sweep(&folder);
     // One that races beside a frozen holder stamps that file too, and takes it when it can.
-    for () in beats {
+    loop {
+        match beats.recv_timeout(FROZEN / 6) {
+            Ok(()) => {}
+            // Another thread of a frozen game may still be talking.
+            Err(RecvTimeoutError::Timeout) => {
+                passing.is_passed_over.store(is_locked(&next).unwrap_or(false), Relaxed);
+                continue;
+            }
+            Err(RecvTimeoutError::Disconnected) => return unlock(&files),
+        }
         for (file, is_held) in &mut files {
             *is_held = *is_held || try_lock(file)?;
             if *is_held && passing.has_raced.load(Relaxed) {
@@ -185,14 +194,13 @@ fn keep(
             file.set_modified(SystemTime::now())?;
         }
         let is_passed_over = is_locked(&next).unwrap_or(false);
-        passing.at_the_last_beat.store(is_passed_over, Relaxed);
+        passing.is_passed_over.store(is_passed_over, Relaxed);
         passing.since_last_asked.fetch_or(is_passed_over, Relaxed);
         let races = |it: fs::Metadata| {
             it.len() > 0 && it.modified().is_ok_and(|at| at.elapsed().unwrap_or_default() < FROZEN)
         };
         passing.has_the_seat.store(is_passed_over && next.metadata().is_ok_and(races), Relaxed);
     }
-    unlock(&files)
 }
 
 /// A child that was forked meanwhile would keep them.

@@ -32,7 +32,7 @@ pub(crate) fn take_wanted(local: SocketAddr) -> Option<SocketAddr> {
     WANTED.lock().ok()?.remove(&local)
 }
 
-fn bind(address: SocketAddr, is_frozen: impl FnOnce() -> bool) -> io::Result<UdpSocket> {
+pub(crate) fn bind(address: SocketAddr, is_frozen: impl FnOnce() -> bool) -> io::Result<UdpSocket> {
     UdpSocket::bind(address).or_else(|error| {
         match error.kind() == io::ErrorKind::AddrInUse && is_frozen() {
             true => {

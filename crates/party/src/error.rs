@@ -60,6 +60,13 @@ pub enum Error {
     Race(#[from] skidline_webrtc::StartError),
 }
 
+#[cfg(not(target_arch = "wasm32"))]
+impl From<skidline_net::SeatTaken> for Error {
+    fn from(taken: skidline_net::SeatTaken) -> Error {
+        Error::Race(taken.into())
+    }
+}
+
 pub(crate) fn within(what: &'static str, bytes: &[u8], most: usize) -> Result<(), Error> {
     if bytes.len() <= most { Ok(()) } else { Err(Error::TooLong { what, most }) }
 }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use data_encoding::BASE32_DNSSEC;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use skidline_sync::{Bytes, Hash, Life, PublicKey};
+use skidline_sync::{Bytes, Hash, Life, PublicKey, Roster};
 
 use crate::error::within;
 use crate::{Error, MAX_ADDRESS, encode};
@@ -75,9 +75,14 @@ impl Invitation {
         !self.is_closed || self.position(key).is_some()
     }
 
-    pub(crate) fn checked(self) -> Result<Invitation, Error> {
+    /// The contacts, as the seats of a race that has the party's name.
+    pub(crate) fn roster(&self) -> Result<Roster, Error> {
         let keys = Vec::from_iter(self.contacts.iter().map(|it| it.key));
-        crate::start::roster_of(String::new(), &keys, &vec![Life::default(); keys.len()])?;
+        crate::start::roster_of(self.name(), &keys, &vec![Life::default(); keys.len()])
+    }
+
+    pub(crate) fn checked(self) -> Result<Invitation, Error> {
+        self.roster()?;
         self.contacts.iter().try_for_each(|it| within("address", &it.address, MAX_ADDRESS))?;
         Ok(self)
     }

@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use skidline_net::{Arrival, DataFolder, Player, Threads, Transport, fresh_key, now};
-use skidline_sync::{Bytes, Game, Roster, Seat, SecretKey, Time, Wake};
+use skidline_net::{Arrival, DataFolder, Launch, Player, Threads, Transport, fresh_key, now};
+use skidline_sync::{Bytes, Game, Roster, Seat, Time, Wake};
 
 use crate::{Contact, Core, Error, Event, Invitation, Network, Options, Party, is_partys};
 
@@ -27,6 +27,8 @@ pub struct Driver {
 struct Shared {
     network: Mutex<Box<dyn Network + Send>>,
     core: Mutex<Core>,
+    /// Nothing else is locked while this is.
+    launch: Mutex<Launch>,
     ticked: AtomicU64,
     is_lent: AtomicBool,
     is_dropped: AtomicBool,
@@ -36,7 +38,6 @@ struct Shared {
 struct Lane {
     shared: Arc<Shared>,
     roster: Roster,
-    has_begun: bool,
 }
 
 fn random() -> [u8; 32] {
@@ -49,34 +50,44 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Party {
     /// Founds a party, which anyone with its [`invitation`](Party::invitation) may join. It can race at once, alone.
+    ///
+    /// [Begin](Launch::begin) the launch before the network is made, and always with the same purpose, such as `b"party"`.
     pub fn host(
-        key: SecretKey,
+        launch: Launch,
         options: Options,
         network: impl Network + Send + 'static,
     ) -> Result<Party, Error> {
-        let host = Contact { key: key.public(), address: network.address() };
-        Party::found(key, Invitation::open(Bytes::of(&random()).0, host), options, network)
+        let host = Contact { key: launch.key().public(), address: network.address() };
+        Party::found(launch, Invitation::open(Bytes::of(&random()).0, host), options, network)
     }
 
     /// The same with a new [`Invitation::open`] of the game's own, for a network that needs the party's [name](Invitation::name) first.
     pub fn found(
-        key: SecretKey,
+        launch: Launch,
         invitation: Invitation,
         options: Options,
         network: impl Network + Send + 'static,
     ) -> Result<Party, Error> {
-        Driver::start(Core::host(key, invitation, options, random(), now())?, Box::new(network))
+        let core = Core::host(launch.key().clone(), invitation, options, random(), now())?;
+        Driver::start(launch, core, Box::new(network))
     }
 
     /// Joins a party. After a crash the same key and invitation bring a member back, the host too, and into its race if that is still on.
     pub fn join(
-        key: SecretKey,
+        launch: Launch,
         invitation: &Invitation,
         options: Options,
         network: impl Network + Send + 'static,
     ) -> Result<Party, Error> {
-        let core = Core::join(key, invitation.clone(), options, random(), now())?;
-        Driver::start(core, Box::new(network))
+        let core = Core::join(launch.key().clone(), invitation.clone(), options, random(), now())?;
+        Driver::start(launch, core, Box::new(network))
+    }
+
+    /// Whether a later launch with this key is running, which went on while this one was frozen. Tell the player, and drop the party.
+    ///
+    /// It says nothing to the other members for as long as that is so.
+    pub fn is_replaced(&self) -> bool {
+        self.0.shared.is_replaced()
     }
 
     /// Starts this player's end of the race, after [`Event::Go`]. Make `game` from the [`Start`](crate::Start) alone.
@@ -91,18 +102,23 @@ impl Party {
         }
         let setup = self.0.core().take_setup()?;
         self.0.shared.is_lent.store(true, Relaxed);
-        let lane =
-            Lane { shared: self.0.shared.clone(), roster: setup.roster.clone(), has_begun: false };
-        Ok(Player::start(game, setup, lane, data, threads)?)
+        let lane = Lane { shared: self.0.shared.clone(), roster: setup.roster.clone() };
+        let launch = lock(&self.0.shared.launch).clone();
+        Ok(launch.seat(setup, data)?.start(game, |_| Ok(lane), threads)?)
     }
 }
 
 impl Driver {
-    fn start(mut core: Core, network: Box<dyn Network + Send>) -> Result<Party, Error> {
+    fn start(
+        launch: Launch,
+        mut core: Core,
+        mut network: Box<dyn Network + Send>,
+    ) -> Result<Party, Error> {
+        network.introduce(&core.invitation(), &launch.key().public());
         core.set_address(network.address())?;
         let (ticked, is_lent, is_dropped) = Default::default();
-        let (network, core) = (Mutex::new(network), Mutex::new(core));
-        let shared = Arc::new(Shared { network, core, ticked, is_lent, is_dropped });
+        let (network, core, launch) = (Mutex::new(network), Mutex::new(core), Mutex::new(launch));
+        let shared = Arc::new(Shared { network, core, launch, ticked, is_lent, is_dropped });
         let its = shared.clone();
         let thread = thread::Builder::new().name("party".into()).spawn(move || its.run())?;
         Ok(Party(Driver { shared, thread: Some(thread) }))
@@ -113,6 +129,7 @@ impl Driver {
     }
 
     pub fn poll(&mut self) -> Option<Event> {
+        lock(&self.shared.launch).beat();
         self.core().poll()
     }
 
@@ -142,6 +159,10 @@ impl Shared {
 
     fn turn(&self) {
         let is_lent = self.is_lent.load(Relaxed);
+        // A game may load for minutes. Only in a race must it show by itself that it runs.
+        if !is_lent {
+            lock(&self.launch).beat();
+        }
         // A race that is frozen is not asleep in the network, so that is free.
         let network =
             (!is_lent || self.since_tick() > FROZEN).then(|| self.network.try_lock().ok());
@@ -153,6 +174,10 @@ impl Shared {
         if network.wait(wake).is_err() {
             thread::sleep(TICKS[0]);
         }
+    }
+
+    fn is_replaced(&self) -> bool {
+        lock(&self.launch).is_passed_over()
     }
 
     fn since_tick(&self) -> Duration {
@@ -184,8 +209,12 @@ impl Shared {
     }
 
     fn tick(&self, network: &mut dyn Network) {
+        self.ticked.store(now().0, Relaxed);
+        // The others send to wherever a key was last heard, so any word would draw the later launch's race away.
+        if self.is_replaced() {
+            return;
+        }
         let (mut core, now) = (lock(&self.core), now());
-        self.ticked.store(now.0, Relaxed);
         network.keep(&core.contacts());
         core.tick(now, |to, datagram| network.send(to, datagram));
         drop(core);
@@ -206,6 +235,10 @@ impl Transport for Lane {
     /// Which datagram of the last batch.
     type Source = usize;
 
+    fn introduce(&mut self, roster: &Roster) {
+        lock(&self.shared.network).set_race(Some(roster));
+    }
+
     fn send(&mut self, to: Seat, datagram: &[u8]) {
         self.roster.key(to).inspect(|key| lock(&self.shared.network).send(key, datagram));
     }
@@ -220,11 +253,7 @@ impl Transport for Lane {
     }
 
     fn receive(&mut self, deliver: impl FnMut(Arrival<usize>)) -> io::Result<bool> {
-        let mut network = lock(&self.shared.network);
-        if !std::mem::replace(&mut self.has_begun, true) {
-            network.set_race(Some(&self.roster));
-        }
-        self.shared.receive(&mut **network, deliver)
+        self.shared.receive(&mut **lock(&self.shared.network), deliver)
     }
 
     fn follow(&mut self, seat: Seat, source: usize) {

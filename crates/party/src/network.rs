@@ -13,12 +13,15 @@ use std::io;
 
 use skidline_sync::{PublicKey, Roster, Time, Wake};
 
-use crate::Contact;
+use crate::{Contact, Invitation};
 
 /// Carries the datagrams of a party and of its races. It may lose, repeat, reorder and damage them.
 ///
 /// Only [`wait`](Network::wait) blocks. A datagram that can't be sent is lost, not an error.
 pub trait Network {
+    /// Says which party it carries and for which key, before any datagram. A wrapper round another network passes this on.
+    fn introduce(&mut self, _party: &Invitation, _own: &PublicKey) {}
+
     /// What the others need to find this end.
     fn address(&self) -> Vec<u8> {
         Vec::new()
@@ -42,7 +45,8 @@ pub trait Network {
     /// Hands `deliver` one small batch of datagrams, each with the time when it came. Says whether more may be waiting.
     fn receive(&mut self, deliver: &mut dyn FnMut(&[u8], Time)) -> io::Result<bool>;
 
-    /// The `nth` datagram of the last batch is the newest of `key`'s: send to where it came from.
+    /// The `nth` datagram of the last batch is the newest of `key`'s. A cheater can forge its source, so send
+    /// there only once `key` is known to receive there.
     fn follow(&mut self, _key: &PublicKey, _nth: usize) {}
 
     /// Where `key` was last followed to, if that is an address that others could use.

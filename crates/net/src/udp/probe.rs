@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use skidline_sync::{Bytes, PerSeat, Seat, Time};
+use skidline_sync::{Bytes, Seat, Time};
 
 use crate::fresh_life;
 
@@ -19,6 +19,9 @@ const MOST_ASKED: usize = 64;
 const MOST_ANSWERS: u32 = skidline_sync::MAX_SEATS as u32;
 /// No datagram of a race begins so, since there is no such seat.
 const MAGIC: &[u8] = b"\x7fprobe";
+
+/// Whom a probe asks for: a race, and a seat in it.
+pub type Name = (Bytes<16>, Seat);
 
 /// "Are you this seat of this race?", or the same as its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +42,10 @@ impl Probe {
 
     pub fn datagram(&self) -> Vec<u8> {
         [MAGIC, &[self.is_answer.into(), self.seat.into()], &self.race.0, &self.token.0].concat()
+    }
+
+    pub fn name(&self) -> Name {
+        (self.race, self.seat)
     }
 
     pub fn answer(self) -> Probe {
@@ -75,7 +82,7 @@ impl Candidate {
     pub fn poll_probe(
         &mut self,
         address: SocketAddr,
-        (race, seat): (Bytes<16>, Seat),
+        (race, seat): Name,
         now: Time,
     ) -> Option<Probe> {
         if self.proved == Some(address) || now < self.next_probe {
@@ -102,21 +109,20 @@ impl Candidate {
     }
 }
 
-/// Holds answers to a rate. Anyone can send probes, and must neither fill the uplink nor use up a rival's share.
+/// Holds the answers to one rival, or to all strangers, to a rate. Anyone can send probes, and must neither fill the
+/// uplink nor use up a rival's share.
 #[derive(Debug, Default)]
-pub struct Answers {
-    /// When the answers to each seat's addresses will have been paid for, and those to all other addresses.
-    seats: PerSeat<Time>,
-    strangers: Time,
+pub struct Allowance {
+    /// When the answers so far will have been paid for.
+    paid: Time,
 }
 
-impl Answers {
-    /// Counts an answer to `asker`, if it may have one.
-    pub fn allow(&mut self, asker: Option<Seat>, now: Time) -> bool {
-        let paid = asker.map_or(&mut self.strangers, |seat| &mut self.seats[seat]);
-        let is_allowed = *paid - now < PAUSE * MOST_ANSWERS;
+impl Allowance {
+    /// Counts an answer, if there may be one.
+    pub fn spend(&mut self, now: Time) -> bool {
+        let is_allowed = self.paid - now < PAUSE * MOST_ANSWERS;
         if is_allowed {
-            *paid = now.max(*paid) + PAUSE;
+            self.paid = now.max(self.paid) + PAUSE;
         }
         is_allowed
     }

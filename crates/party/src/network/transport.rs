@@ -28,6 +28,11 @@ impl<T: Transport> OverTransport<T> {
 }
 
 impl<T: Transport> Network for OverTransport<T> {
+    /// The transport carries the party's list, whichever race is on.
+    fn introduce(&mut self, _: &Invitation, _: &PublicKey) {
+        self.invitation.roster().iter().for_each(|it| self.transport.introduce(it));
+    }
+
     fn send(&mut self, to: &PublicKey, datagram: &[u8]) {
         self.seat(to).inspect(|&seat| self.transport.send(seat, datagram));
     }

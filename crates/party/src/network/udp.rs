@@ -1,34 +1,25 @@
 //! A party on one UDP socket.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::time::Duration;
 
-use skidline_net::{Transport, Udp, now};
-use skidline_sync::{PerSeat, PublicKey, Seat, Time, Wake};
+use skidline_net::KeyedUdp;
+use skidline_sync::{PublicKey, Time, Wake};
 
-use crate::{Contact, Network};
-
-/// A member that has not been heard for so long is also called where the host says that it is.
-const STALE: Duration = Duration::from_secs(3);
+use crate::{Contact, Invitation, Network};
 
 /// A [`Network`] over one UDP socket, for players who can reach each other, as on one LAN.
 pub struct OverUdp {
-    /// Only its socket is used. One seat stands for whoever is sent to next.
-    udp: Udp,
+    udp: KeyedUdp,
     address: SocketAddr,
-    told: BTreeMap<PublicKey, SocketAddr>,
-    heard: BTreeMap<PublicKey, (SocketAddr, Time)>,
     batch: Vec<SocketAddr>,
 }
 
 impl OverUdp {
     /// Takes over a bound socket. Invitations name its address, or if that is `0.0.0.0`, this machine's on its first network.
     pub fn new(socket: UdpSocket) -> io::Result<OverUdp> {
-        let (address, (told, heard, batch)) =
-            (as_others_see(socket.local_addr()?), Default::default());
-        Ok(OverUdp { udp: Udp::new(socket, PerSeat::default())?, address, told, heard, batch })
+        let address = as_others_see(socket.local_addr()?);
+        Ok(OverUdp { udp: KeyedUdp::new(socket)?, address, batch: Vec::new() })
     }
 
     /// Names the address at which the others reach the socket.
@@ -52,26 +43,21 @@ impl Contact {
 }
 
 impl Network for OverUdp {
+    fn introduce(&mut self, party: &Invitation, own: &PublicKey) {
+        self.udp.introduce(party.name().as_bytes(), own);
+    }
+
     fn address(&self) -> Vec<u8> {
         self.address.to_string().into()
     }
 
     fn keep(&mut self, contacts: &[Contact]) {
-        let read = |it: &Contact| Some((it.key, str::from_utf8(&it.address).ok()?.parse().ok()?));
-        self.told = contacts.iter().filter_map(read).collect();
-        self.heard
-            .retain(|key, it| now() - it.1 < STALE || contacts.iter().any(|it| it.key == *key));
+        let read = |it: &Contact| str::from_utf8(&it.address).ok()?.parse().ok();
+        self.udp.keep(contacts.iter().map(|it| (it.key, read(it))));
     }
 
     fn send(&mut self, to: &PublicKey, datagram: &[u8]) {
-        let (heard, any) = (self.heard.get(to), Seat::new(0).expect("there is a seat 0"));
-        let is_news = |told: &_| heard.is_none_or(|it| it.0 != *told && now() - it.1 > STALE);
-        for address in
-            heard.map(|it| it.0).into_iter().chain(self.told.get(to).copied().filter(is_news))
-        {
-            self.udp.follow(any, address);
-            self.udp.send(any, datagram);
-        }
+        self.udp.send(to, datagram);
     }
 
     fn flush(&mut self) {
@@ -87,11 +73,11 @@ impl Network for OverUdp {
     }
 
     fn follow(&mut self, key: &PublicKey, nth: usize) {
-        self.heard.extend(self.batch.get(nth).map(|&source| (*key, (source, now()))));
+        self.batch.get(nth).inspect(|&&source| self.udp.follow(key, source));
     }
 
     fn sighting(&self, key: &PublicKey) -> Option<Vec<u8>> {
-        Some(self.heard.get(key)?.0.to_string().into())
+        Some(self.udp.address_of(key)?.to_string().into())
     }
 
     fn wait(&mut self, wake: Wake) -> io::Result<()> {

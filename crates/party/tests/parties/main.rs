@@ -1,12 +1,15 @@
 //! Whole races, on real sockets and threads.
 
+mod addresses;
+mod launches;
+
 use std::net::{TcpListener, UdpSocket};
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use skidline_iroh::{Node, Relay};
-use skidline_net::{DataFolder, Player, Route, Threads, Udp, fresh_key};
+use skidline_net::{DataFolder, Launch, Player, Route, Threads, Udp, fresh_key};
 use skidline_party::{
     Contact, Cup, Event, Invitation, Network, Options, OverIroh, OverTransport, OverUdp,
     OverWebRtc, Party, Start, To,
@@ -109,11 +112,15 @@ fn gather<N: Network + Send + 'static>(
     network: impl Fn(&SecretKey) -> N,
 ) -> Vec<Party> {
     let key = fresh_key();
-    let host = Party::host(key.clone(), Options::default(), network(&key)).unwrap();
+    let host = Party::host(launch(&key), Options::default(), network(&key)).unwrap();
     let invitation = host.invitation().to_string().parse().unwrap();
     let join =
-        |key: SecretKey| Party::join(key.clone(), &invitation, Options::default(), network(&key));
+        |key: SecretKey| Party::join(launch(&key), &invitation, Options::default(), network(&key));
     [host].into_iter().chain((1..count).map(|_| join(fresh_key()).unwrap())).collect()
+}
+
+fn launch(key: &SecretKey) -> Launch {
+    Launch::begin(key.clone(), b"party").unwrap()
 }
 
 fn socket() -> UdpSocket {
@@ -139,7 +146,7 @@ fn a_newcomer_learns_how_the_cup_stands_though_the_host_has_left() {
     let (stood, mut parties) = cup(gather(3, udp));
     parties.remove(0);
     let key = fresh_key();
-    let late = Party::join(key.clone(), &parties[1].invitation(), Options::default(), udp(&key));
+    let late = Party::join(launch(&key), &parties[1].invitation(), Options::default(), udp(&key));
     let late = late.unwrap();
     until(|| (late.cup() == stood && parties.iter().any(Party::is_host)).then_some(()));
 }
@@ -167,7 +174,7 @@ fn a_closed_party_races_over_a_transport_without_one_of_its_list() {
     let routes = PerSeat::from_fn(|seat| sockets.get(seat.index()).map(route).unwrap_or_default());
     let join = |(key, socket)| {
         let network = OverTransport::new(Udp::new(socket, routes).unwrap(), &invitation);
-        Party::join(key, &invitation, Options::default(), network).unwrap()
+        Party::join(launch(&key), &invitation, Options::default(), network).unwrap()
     };
     cup(keys.into_iter().zip(sockets).skip(1).map(join).collect());
 }
@@ -177,7 +184,7 @@ fn a_member_with_no_disk_and_a_new_port_rejoins_its_race() {
     let (mut parties, key) = (gather(3, udp), fresh_key());
     let invitation = parties[0].invitation();
     let join = |invitation: &_| {
-        Party::join(key.clone(), invitation, Options::default(), udp(&key)).unwrap()
+        Party::join(launch(&key), invitation, Options::default(), udp(&key)).unwrap()
     };
     let race = |party: &mut Party| {
         let folder = tempfile::tempdir().unwrap();
