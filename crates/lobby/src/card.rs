@@ -44,39 +44,10 @@ impl Player {
         hides(self) && other.address.is_none() || hides(other) && self.address.is_none()
     }
 
-<<<<<<< HEAD
-    /// The name, made safe for a terminal and short enough for the standings.
-    pub fn label(&self) -> String {
-        Player::label_of(&self.name)
-    }
-
-    /// The [`label`](Player::label) of anyone with this name.
-    pub fn label_of(name: &str) -> String {
-        // A mark that follows no letter would be invisible, as what is left of an emoji is.
-        let mut follows_a_letter = false;
-        let fit = |&it: &char| {
-            follows_a_letter = it.is_alphanumeric() || follows_a_letter && is_combining_mark(it);
-            follows_a_letter || " -_.'’".contains(it)
-        };
-        let name: String = name.trim().chars().filter(fit).take(LONGEST_NAME).collect();
-        if name.trim().is_empty() { "Player".into() } else { name.trim().into() }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    /// The name, made safe for a terminal and short enough for the standings.
-    pub fn label(&self) -> String {
-        // A mark that follows no letter would be invisible, as what is left of an emoji is.
-        let mut follows_a_letter = false;
-        let fit = |&it: &char| {
-            follows_a_letter = it.is_alphanumeric() || follows_a_letter && is_combining_mark(it);
-            follows_a_letter || " -_.'’".contains(it)
-        };
-        let name: String = self.name.trim().chars().filter(fit).take(LONGEST_NAME).collect();
-        if name.trim().is_empty() { "Player".into() } else { name.trim().into() }
-=======
     /// Its seat in a call. What it chooses is how it is reached, and whether it is a bot.
     pub(crate) fn entry(&self, seat: usize, pledge: Pledge) -> Entry {
         let choice = digest(&(self.bot, &self.address));
         Entry { key: self.key, place: seat as u8, name: self.label(), choice, pledge }
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     pub fn label(&self) -> String {

@@ -22,13 +22,7 @@ pub use company::{Company, LONGEST_LINE, Networks, Unsaid};
 pub use hello::{Applicant, Hello, Notice, Refusal};
 pub use link::{BadLink, Link, Secret};
 pub use lookout::{Advice, Lookout};
-<<<<<<< HEAD
-pub use room::{Door, Hello, Notice, Refusal, Room};
-pub use swap::Swap;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub use room::{Door, Hello, Notice, Refusal, Room};
-=======
 pub use lot::Lot;
 pub use room::{Door, Room};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+pub use swap::Swap;
 pub use visit::{HostGone, Visit};

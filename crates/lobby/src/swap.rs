@@ -53,11 +53,11 @@ struct Source {
 }
 
 impl Swap {
-    /// `own` is this seat's result and then its inputs, or nothing.
-    pub fn open(card: &Card, introducer: &str, key: SecretKey, own: Vec<u8>) -> Option<Swap> {
+    /// `own` is this seat's result and then its inputs, or nothing. It meets beside the `lobby`, and hides its address if it did there.
+    pub fn open(card: &Card, lobby: Meeting, key: SecretKey, own: Vec<u8>) -> Option<Swap> {
         let rivals =
             card.players.iter().map(|it| it.key).filter(|it| *it != key.public()).collect();
-        let meeting = Meeting::new(introducer, format!("{}-replay-{}", card.room(), card.heat));
+        let meeting = Meeting { room: format!("{}-replay-{}", card.room(), card.heat), ..lobby };
         let (endpoint, now) = (Endpoint::open(key, &meeting).ok()?, now());
         let (sources, linked) = Default::default();
         Some(Swap {

@@ -6,27 +6,15 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread::{self, JoinHandle, sleep};
 use std::time::Duration;
 
-<<<<<<< HEAD
 use anyhow::{Context, Result, ensure};
-use skidline_grandstand::{HoldBack, REFRESH, WatchArgs, announce};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use anyhow::{Context, Result};
-use skidline_grandstand::{HoldBack, REFRESH, WatchArgs, announce};
-=======
-use anyhow::{Context, Result};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use skidline_lobby::Card;
 use skidline_net::now;
 use skidline_sync::{Node, PublicKey, Roster, SecretKey};
 use skidline_terminal::{say, warn};
 use skidline_watch::webrtc::{Booth, Channels, Follow, Usher, Venue};
-<<<<<<< HEAD
 use skidline_watch::{BadLink, Link};
 use skidline_webrtc::Endpoint;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 use skidline_window::grandstand::{HoldBack, REFRESH, WatchArgs, announce};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 const SEE_OFF: Duration = Duration::from_secs(2);
 /// How long one player has to say which race it is in, before the next is asked.

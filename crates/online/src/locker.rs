@@ -5,25 +5,16 @@
 //! A disk that is stuck, full or read-only costs only that: the player is warned, and races.
 
 use std::cmp::Reverse;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-<<<<<<< HEAD
-use skidline_lobby::{Card, Player, Secret};
+use skidline_lobby::{Card, Secret, label};
 use skidline_net::{
     FileError, RosterFile, SeatLock, fresh_key, is_there, list_folder, read_key,
     read_or_create_key, unless_stuck,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_lobby::{Card, Secret};
-use skidline_net::{FileError, RosterFile, create_key, fresh_key, read_key, unless_stuck};
-=======
-use skidline_lobby::{Card, Secret};
-use skidline_net::{
-    FileError, RosterFile, create_key, fresh_key, lock_folder, read_key, unless_stuck,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 };
 use skidline_sync::{Config, SecretKey};
 use skidline_terminal::warn;
@@ -209,34 +200,8 @@ impl Locker {
 
     fn first_free(folders: impl IntoIterator<Item = PathBuf>) -> Result<Option<Locker>> {
         for folder in folders {
-<<<<<<< HEAD
             if let Some(lock) = lock(&folder).map_err(FileError::about("data folder", &folder))? {
                 return Locker::read(lock, folder).map(Some);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            if let Some(lock) = lock(&folder).map_err(FileError::about("data folder", &folder))? {
-                let key = folder.join("key");
-                let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
-                let last = last_heat(&folder).map(Heat::read).transpose()?;
-                let is_the_note =
-                    |it: io::Result<fs::DirEntry>| it.map_or(true, |it| it.file_name() == NOTE);
-                let may_have_hidden =
-                    fs::read_dir(&folder).map_or(true, |mut it| it.any(is_the_note));
-                let (lock, passed_over) = (Some(lock), Vec::new());
-                return Ok(Some(Locker { folder, key, last, lock, may_have_hidden, passed_over }));
-=======
-            if let Some(lock) =
-                lock_folder(&folder).map_err(FileError::about("data folder", &folder))?
-            {
-                let key = folder.join("key");
-                let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
-                let last = last_heat(&folder).map(Heat::read).transpose()?;
-                let is_the_note =
-                    |it: io::Result<fs::DirEntry>| it.map_or(true, |it| it.file_name() == NOTE);
-                let may_have_hidden =
-                    fs::read_dir(&folder).map_or(true, |mut it| it.any(is_the_note));
-                let (lock, passed_over) = (Some(lock), Vec::new());
-                return Ok(Some(Locker { folder, key, last, lock, may_have_hidden, passed_over }));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             }
         }
         Ok(None)
@@ -422,7 +387,7 @@ fn is_anothers(locker: &Path, name: &Option<String>) -> bool {
 fn has_name(locker: &Path, name: &Option<String>) -> Option<bool> {
     let name = name.as_ref()?;
     let saved = fs::read_to_string(locker.join(NAME)).ok().map(|it| it == *name);
-    saved.or_else(|| Some(label_in(locker)? == Player::label_of(name)))
+    saved.or_else(|| Some(label_in(locker)? == label(name)))
 }
 
 /// If the disk does not say, the race is rejoined. That costs only time if it was over.
@@ -466,7 +431,6 @@ fn last_written(locker: &Path) -> Option<SystemTime> {
     files.iter().filter_map(|file| file.metadata().ok()?.modified().ok()).max()
 }
 
-<<<<<<< HEAD
 pub fn lock(folder: &Path) -> io::Result<Option<File>> {
     let try_lock = |file: File| match file.try_lock() {
         Ok(()) => Ok(Some(file)),
@@ -492,20 +456,5 @@ pub fn lock_when_free(file: &File) {
         file.try_clone().and_then(|it| std::thread::Builder::new().spawn(move || it.lock()));
 }
 
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub fn lock(folder: &Path) -> io::Result<Option<File>> {
-    fs::create_dir_all(folder)?;
-    // On a read-only disk, one that is there can still be locked.
-    let path = folder.join("lock");
-    let file = File::create(&path).or_else(|error| File::open(&path).or(Err(error)))?;
-    match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
-        Err(TryLockError::WouldBlock) => Ok(None),
-        Err(TryLockError::Error(error)) => Err(error),
-    }
-}
-
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 #[cfg(test)]
 pub mod tests;

@@ -6,23 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use skidline_kart::Bot;
-<<<<<<< HEAD
-use skidline_lobby::{Card, LOBBY_WAIT};
+use skidline_lobby::Card;
 use skidline_net::{DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, now};
 use skidline_sync::{Config, Ending, Life, Obstacle, PROTOCOL_VERSION, Roster, SecretKey, Setup};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_lobby::{Card, LOBBY_WAIT};
-use skidline_net::{
-    DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, fresh_life, now,
-};
-use skidline_sync::{Config, Life, PROTOCOL_VERSION, Roster, SecretKey, Setup};
-=======
-use skidline_lobby::Card;
-use skidline_net::{
-    DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, fresh_life, now,
-};
-use skidline_sync::{Config, Life, PROTOCOL_VERSION, Roster, SecretKey, Setup};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use skidline_terminal::{Warnings, say, warn};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
@@ -47,7 +33,6 @@ pub struct Race<'a> {
     pub is_traced: bool,
 }
 
-<<<<<<< HEAD
 /// How a process has come out of a race.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Exit {
@@ -64,8 +49,8 @@ impl Exit {
     pub fn ends_the_race(self) -> bool {
         matches!(self, Exit::Ready | Exit::Quit)
     }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+}
+
 /// Called once, as the race ends.
 pub type OnEnding = Option<Box<dyn FnOnce() + Send>>;
 
@@ -75,7 +60,6 @@ pub struct Entrant {
     pub life: Life,
     pub is_traced: bool,
     pub on_ending: OnEnding,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 /// For a race that is known to be on.
@@ -101,18 +85,9 @@ pub fn run_heat(
     );
     let race = Race { card, roster, folder, config: card.config(), called_off_at: None, is_traced };
     let is_past = |ways: &_, player: &mut _, screen: &mut _| is_past(ways, locker, player, screen);
-<<<<<<< HEAD
     let key = (locker.key.clone(), locker.key_lock.clone());
-    let exit = run_unless(ways, race, key, life, screen, is_past)?;
+    let exit = run_unless(ways, race, key, life, screen, on_ending, is_past)?;
     if exit.ends_the_race() {
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let is_still_there = run_unless(ways, race, locker.key.clone(), life, screen, is_past)?;
-    if is_still_there.is_some() {
-=======
-    let is_still_there =
-        run_unless(ways, race, locker.key.clone(), life, screen, on_ending, is_past)?;
-    if is_still_there.is_some() {
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         locker.close();
     }
     Ok(exit)
@@ -125,16 +100,8 @@ pub fn run(
     (key, lock): (SecretKey, SeatLock),
     life: Life,
     screen: &mut Screen,
-<<<<<<< HEAD
 ) -> Result<Exit> {
-    run_unless(ways, race, (key, Some(lock)), life, screen, |_, _, _| Ok(false))
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-) -> Result<bool> {
-    Ok(run_unless(ways, race, key, life, screen, |_, _, _| Ok(false))? == Some(true))
-=======
-) -> Result<bool> {
-    Ok(run_unless(ways, race, key, life, screen, None, |_, _, _| Ok(false))? == Some(true))
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    run_unless(ways, race, (key, Some(lock)), life, screen, None, |_, _, _| Ok(false))
 }
 
 /// As [`run`], but `is_past` has the player first. If it says so, the race is dropped as in a crash.
@@ -146,16 +113,8 @@ fn run_unless(
     screen: &mut Screen,
     mut on_ending: OnEnding,
     is_past: impl FnOnce(&Ways, &mut Player<Watched>, &mut Screen) -> Result<bool>,
-<<<<<<< HEAD
 ) -> Result<Exit> {
-    let Race { card, roster, folder, lobby_wait, called_off_at, is_traced } = race;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-) -> Result<Option<bool>> {
-    let Race { card, roster, folder, lobby_wait, called_off_at, is_traced } = race;
-=======
-) -> Result<Option<bool>> {
     let Race { card, roster, folder, config, called_off_at, is_traced } = race;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let data = DataFolder::new(folder);
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), called_off_at, ..Scene::new(card.game(), seat) };
@@ -196,24 +155,14 @@ fn run_unless(
         }
         started => started?,
     };
-<<<<<<< HEAD
-    ways.reel = links.has_webrtc().then(|| Reel::open(card.clone(), key.clone(), data.clone()));
-    if let Some(feed) = &mut ways.feed {
-        player.observe(feed.open(card, key, &roster));
-    }
-    lock.iter().for_each(|lock| player.hold(lock.clone()));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    if let Some(feed) = &mut ways.feed {
-        player.observe(feed.open(card, key, &roster));
-    }
-=======
+    ways.reel = links.meeting(card).map(|it| Reel::open(card.clone(), it, key.clone(), data.clone()));
     trace.iter().for_each(|trace| player.trace_to(trace.clone()));
     let mut feed = ways.feed.as_mut().map(|feed| feed.open(card, key, &roster));
     player.observe(move |node| {
         feed.iter_mut().for_each(|observer| observer(node));
         on_ending.take_if(|_| node.ending().is_some()).into_iter().for_each(|tell| tell());
     });
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    lock.iter().for_each(|lock| player.hold(lock.clone()));
     if is_past(ways, &mut player, screen)? {
         player.abandon();
         return Ok(Exit::MovedOn);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use skidline_lobby::{Card, Swap};
 use skidline_net::DataFolder;
 use skidline_sync::SecretKey;
-use skidline_webrtc::now;
+use skidline_webrtc::{Meeting, now};
 
 const TURN: Duration = Duration::from_millis(20);
 /// How often it looks for the result.
@@ -29,7 +29,7 @@ fn lock(swap: &Mutex<Option<Swap>>) -> MutexGuard<'_, Option<Swap>> {
 
 impl Reel {
     /// Waits for the result to be saved in `data`, on a thread of its own, since the disk may be stuck.
-    pub fn open(card: Card, key: SecretKey, data: DataFolder) -> Reel {
+    pub fn open(card: Card, lobby: Meeting, key: SecretKey, data: DataFolder) -> Reel {
         let (swap, (_leash, leash)) = (Arc::<Mutex<_>>::default(), mpsc::channel());
         let shared = swap.clone();
         thread::spawn(move || {
@@ -37,7 +37,7 @@ impl Reel {
             let mut looks = std::iter::repeat(LOOK).take_while(|&it| goes_on(it));
             let result = looks.find_map(|_| data.read_result())?.to_json();
             let own = [result.into_bytes(), std::fs::read(data.replay_path()).ok()?].concat();
-            let opened = Swap::open(&card, card.introducer.as_ref()?, key, own)?;
+            let opened = Swap::open(&card, lobby, key, own)?;
             *lock(&shared) = Some(opened);
             while goes_on(TURN) {
                 lock(&shared).as_mut().and_then(Swap::poll);

@@ -22,13 +22,8 @@ pub struct Screen {
     pub window: Option<Window>,
     /// Raised by Ctrl-C, and by closing the window.
     pub quit: Arc<AtomicBool>,
-<<<<<<< HEAD
     /// Shown as this is dropped, until a key. So drop it after all that another launch may need.
     pub last_scene: Option<Scene>,
-    enter: Arc<AtomicBool>,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    enter: Arc<AtomicBool>,
-=======
     /// Of the last race that it has shown.
     pub summary: Option<Summary>,
     /// The lines of the terminal, once it is listened to.
@@ -36,7 +31,6 @@ pub struct Screen {
     /// The last lines, in a lobby that has a chat.
     chat: Option<VecDeque<String>>,
     unsent: Option<String>,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     backdrop: Scene,
     said: String,
 }
@@ -57,17 +51,11 @@ impl Screen {
         Ok(Screen {
             window,
             quit,
-<<<<<<< HEAD
             last_scene: None,
-            enter: Arc::default(),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        Ok(Screen { window, quit, enter: Arc::default(), backdrop, said: String::new() })
-=======
             summary: None,
             terminal: None,
             chat: None,
             unsent: None,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             backdrop,
             said: String::new(),
         })

@@ -9,15 +9,9 @@ use std::sync::Weak;
 use std::thread;
 use std::time::Duration;
 
-<<<<<<< HEAD
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use skidline_net::fresh_key;
 use skidline_sync::Hash;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use anyhow::{Context, Result, bail};
-=======
-use anyhow::{Context, Result, bail, ensure};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use skidline_terminal::say;
 use skidline_webrtc::{Endpoint, IceServer, Introducer, Meeting};
 
@@ -124,19 +118,6 @@ impl ServerArgs {
             .context(NOT_BUILT)
     }
 
-<<<<<<< HEAD
-    /// Each data folder and setting has its own, so that a server which is found there is one like this.
-    fn usual_port(&self, data: &Path) -> u16 {
-        let page = self.page.as_deref().unwrap_or(Path::new(""));
-        let settings = format!("{} {} {}", data.display(), page.display(), self.ice.join(" "));
-        let [low, high, ..] = Hash::of(settings.as_bytes()).0;
-        USUAL_PORTS.start + u16::from_le_bytes([low, high]) % USUAL_PORTS.len() as u16
-    }
-
-    fn spawn(&self, usual_port: u16) -> Result<Child> {
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    fn spawn(&self) -> Result<Child> {
-=======
     fn secret(&self) -> Result<Option<String>> {
         let Some(file) = &self.turn_secret else { return Ok(None) };
         let text = skidline_net::read_text(file);
@@ -145,8 +126,17 @@ impl ServerArgs {
         Ok(Some(text.trim().into()))
     }
 
-    fn spawn(&self) -> Result<Child> {
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    /// Each data folder and setting has its own, so that a server which is found there is one like this.
+    fn usual_port(&self, data: &Path) -> u16 {
+        let page = self.page.as_deref().unwrap_or(Path::new(""));
+        let secret = self.turn_secret.iter().map(|it| it.display().to_string());
+        let servers = Vec::from_iter(self.ice.iter().chain(&self.turn).cloned().chain(secret));
+        let settings = format!("{} {} {}", data.display(), page.display(), servers.join(" "));
+        let [low, high, ..] = Hash::of(settings.as_bytes()).0;
+        USUAL_PORTS.start + u16::from_le_bytes([low, high]) % USUAL_PORTS.len() as u16
+    }
+
+    fn spawn(&self, usual_port: u16) -> Result<Child> {
         let mut command = detached()?;
         command.args(["serve", "--until-idle", &format!("--usual-port={usual_port}")]);
         command.args(self.listen.map(|it| format!("--listen={it}"))).arg("--page");
@@ -157,49 +147,24 @@ impl ServerArgs {
     }
 }
 
-<<<<<<< HEAD
 pub fn serve(ServeArgs { server, until_idle, usual_port }: ServeArgs) -> Result<()> {
-    let page = Some(server.page()?);
-    let ice_servers = server.ice.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
-    let usual = [usual_port, 0].map(|port| (Ipv4Addr::UNSPECIFIED, port).into());
-    let places = server.listen.map_or(usual.into(), |it| vec![it]);
-    let listener = TcpListener::bind(&places[..]);
-    let listener = listener.with_context(|| format!("can't listen on {}", places[0]))?;
-    say!("{ANNOUNCEMENT}{}", url_of(listener.local_addr()?));
-    Ok(Introducer { page, ice_servers, until_idle: until_idle.then_some(IDLE) }.serve(listener)?)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub fn serve(ServeArgs { server, until_idle }: ServeArgs) -> Result<()> {
-    let page = Some(server.page()?);
-    let ice_servers = server.ice.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
-    let listener = TcpListener::bind(server.listen);
-    let listener = listener.with_context(|| format!("can't listen on {}", server.listen))?;
-    let mut address = listener.local_addr()?;
-    if address.ip().is_unspecified() {
-        address.set_ip(own_address());
-    }
-    say!("{ANNOUNCEMENT}http://{address}");
-    Ok(Introducer { page, ice_servers, until_idle: until_idle.then_some(IDLE) }.serve(listener)?)
-=======
-pub fn serve(ServeArgs { server, until_idle }: ServeArgs) -> Result<()> {
     let page = if server.page.is_some() { Some(server.page()?) } else { server.page().ok() };
     let relay_secret = server.secret()?;
     let bare = |url: &String| IceServer { url: url.clone(), ..IceServer::default() };
     let ice_servers = server.ice.iter().map(|it| it.parse());
     let ice_servers = ice_servers.chain(server.turn.iter().map(bare).map(Ok));
     let ice_servers = ice_servers.collect::<Result<_, _>>()?;
-    let listener = TcpListener::bind(server.listen);
-    let listener = listener.with_context(|| format!("can't listen on {}", server.listen))?;
-    let mut address = listener.local_addr()?;
-    if address.ip().is_unspecified() {
-        address.set_ip(own_address());
-    }
+    let usual = [usual_port, 0].map(|port| (Ipv4Addr::UNSPECIFIED, port).into());
+    let places = server.listen.map_or(usual.into(), |it| vec![it]);
+    let listener = TcpListener::bind(&places[..]);
+    let listener = listener.with_context(|| format!("can't listen on {}", places[0]))?;
+    let url = url_of(listener.local_addr()?);
     match page {
-        Some(_) => say!("{ANNOUNCEMENT}http://{address}"),
-        None => say!("Players are introduced at http://{address}, but {NOT_BUILT}."),
+        Some(_) => say!("{ANNOUNCEMENT}{url}"),
+        None => say!("Players are introduced at {url}, but {NOT_BUILT}."),
     }
     let until_idle = until_idle.then_some(IDLE);
     Ok(Introducer { page, ice_servers, relay_secret, until_idle }.serve(listener)?)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 impl LinkArgs {

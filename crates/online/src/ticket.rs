@@ -5,21 +5,11 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-<<<<<<< HEAD
 use skidline_iroh::iroh::{EndpointAddr, RelayUrl};
 use skidline_iroh::{Node, Relay};
-use skidline_lobby::{Secret, from_code, to_code};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_iroh::Relay;
-use skidline_iroh::iroh::{EndpointAddr, TransportAddr};
-use skidline_lobby::{Secret, from_code, to_code};
-=======
-use skidline_iroh::Relay;
-use skidline_iroh::iroh::{EndpointAddr, TransportAddr};
 use skidline_lobby::Secret;
 use skidline_party::{Contact, from_code, to_code};
 use skidline_sync::Bytes;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 const PREFIX: &str = "skid1";
 

@@ -23,6 +23,8 @@ pub struct Ways {
     /// The connections of those who visit the node, until the lobby takes them.
     pub callers: Option<Receiver<Connection>>,
     pub endpoint: Option<Endpoint>,
+    /// Whether the player keeps its address from its rivals.
+    pub hides: bool,
     /// The way to spectators, for a player who lets them watch.
     pub feed: Option<Feed>,
     /// The way to tabs that have missed part of the latest race.
@@ -41,6 +43,7 @@ pub struct Meshes {
 pub struct Survey {
     links: Option<Arc<Links>>,
     endpoint: Option<Endpoint>,
+    hides: bool,
     roster: Roster,
 }
 
@@ -89,14 +92,15 @@ impl Ways {
             webrtc.on_datagram(move || links.interrupt());
         }
         let webrtc = webrtc.map(|mesh| (mesh, by_webrtc));
-        Ok((Meshes { iroh, webrtc, held: None }, Survey { links, endpoint, roster }))
+        Ok((Meshes { iroh, webrtc, held: None }, Survey { links, endpoint, hides: self.hides, roster }))
     }
 }
 
 impl Survey {
-    /// Never so for a player who hides its address.
-    pub fn has_webrtc(&self) -> bool {
-        self.endpoint.is_some()
+    /// Where this seat meets those that it reaches by WebRTC, if there are any.
+    pub fn meeting(&self, card: &Card) -> Option<Meeting> {
+        let introducer = card.introducer.as_ref().filter(|_| self.endpoint.is_some())?;
+        Some(Meeting { hide_address: self.hides, ..Meeting::new(introducer, card.room()) })
     }
 
     pub fn to_text(&self) -> String {

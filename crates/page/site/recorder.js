@@ -41,17 +41,9 @@ export class Recorder {
 
   #finish(race, { names, notes, own, text }, locker) {
     const { result, abandonment, proof } = locker;
-<<<<<<< HEAD
     const shown = JSON.stringify([names, notes, Boolean(result), proof]);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    const { result, abandonment } = locker;
-    const shown = JSON.stringify([names, notes]);
-=======
-    const shown = JSON.stringify([names, notes, proof]);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     if (shown === race.shown) return;
     if (result || abandonment || proof) keepRace({ id: race.id, names, notes, own, text, result, abandonment, proof, roster: this.racer.roster() });
-<<<<<<< HEAD
     if (!race.hasResult) race.excuse = result ? "Checking the replay…" : "There is no replay, as this tab has no result to check one by.";
     if (!race.hasResult && result) this.#openReel(race, JSON.stringify(locker));
     [race.shown, race.hasResult] = [shown, Boolean(result)];
@@ -71,16 +63,6 @@ export class Recorder {
     race.search?.stop();
     race.search = null;
     if (isLacking) this.racer.take_result(result);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    if (result || abandonment) keepRace({ id: race.id, names, notes, own, text, result, abandonment, roster: this.racer.roster() });
-    if (!race.shown) race.excuse = result ? "Checking the replay…" : "There is no replay, as this tab has no result to check one by.";
-    if (!race.shown && result) this.#openReel(race, JSON.stringify(locker));
-    race.shown = shown;
-=======
-    if (!race.shown) race.excuse = result ? "Checking the replay…" : "There is no replay, as this tab has no result to check one by.";
-    if (!race.shown && result) this.#openReel(race, JSON.stringify(locker));
-    race.shown = shown;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
   }
 
   async #openReel(race, locker) {

@@ -3,16 +3,8 @@
 // Its keys are ["race", ID] for a ranking and its files, ["replay", ID] for a file that plays, and ["inputs", ID, PAGE, COUNT] for
 // what a seat recorded on the way.
 
-<<<<<<< HEAD
-import { storeOf } from "./database.js";
-import { $, download, element, orWarn, rows } from "./screen.js";
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-import { storeOf } from "./database.js";
-import { $, download, element, rows, warn } from "./screen.js";
-=======
 import { storeOf, under } from "./database.js";
-import { $, download, element, rows, warn } from "./screen.js";
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+import { $, download, element, orWarn, rows } from "./screen.js";
 
 const MOST_RACES = 20;
 /** Inputs are of use only to a tab that is reloaded in their race or on its result. */
@@ -20,15 +12,7 @@ const INPUTS_FOR_MS = 86_400_000;
 const FILES = { result: "result.json", abandonment: "abandonment.json", proof: "proof.json", roster: "roster.json" };
 
 const store = storeOf("skidline/races", "races");
-<<<<<<< HEAD
 const ask = (request) => orWarn(store(request), "This browser won't keep your results, so save them before the next race.");
-const under = (...key) => IDBKeyRange.bound(key, [...key, []]);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-const ask = (request) => store(request).catch(() => warn("This browser won't keep your results, so save them before the next race."));
-const under = (...key) => IDBKeyRange.bound(key, [...key, []]);
-=======
-const ask = (request) => store(request).catch(() => warn("This browser won't keep your results, so save them before the next race."));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 const newestFirst = async () => ((await ask((it) => it.getAll(under("race")))) ?? []).sort((a, b) => b.at - a.at);
 
 const page = Date.now();

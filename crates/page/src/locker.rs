@@ -28,12 +28,19 @@ pub struct Locker {
     /// What goes beside each place of its ranking.
     #[serde(default)]
     pub notes: Vec<String>,
+    /// How the race ended for this seat, in words, and whether the player left it.
+    pub summary: Option<String>,
+    #[serde(default)]
+    pub has_left: bool,
     /// The signed record of a race that broke off with no result.
     pub abandonment: Option<String>,
     /// Of cheating that came to light after the finish.
     pub proof: Option<String>,
     /// The player has asked for another race since.
     pub wants_more: bool,
+    /// There was none to be had.
+    #[serde(default)]
+    pub was_turned_back: bool,
     /// If spectators may watch through this seat, how many seconds behind.
     pub feed: Option<u32>,
     /// Whether its address is kept from its rivals. A link that is opened again without `hide` must not show it.
@@ -122,9 +129,12 @@ impl Locker {
             is_over: false,
             result,
             notes: Vec::new(),
+            summary: None,
+            has_left: false,
             abandonment: None,
             proof: None,
             wants_more: false,
+            was_turned_back: false,
             feed: None,
             hides: false,
         }

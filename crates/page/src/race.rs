@@ -8,28 +8,11 @@ use std::time::Duration;
 use n0_future::time::Instant;
 use serde::Serialize;
 use skidline_kart::{Bot, Rules, Skidline};
-<<<<<<< HEAD
-use skidline_lobby::{
-    Advice, Card, HostGone, LOBBY_WAIT, Link, Lookout, Notice, Refusal, Room, Secret, Visit,
-};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_lobby::{
-    Advice, Card, HostGone, LOBBY_WAIT, Link, Lookout, Notice, Room, Secret, Visit,
-};
-=======
 use skidline_league_client::Client;
 use skidline_lobby::{Card, Company, HostGone, Link, Lot, Notice, Room, Unsaid, Visit};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use skidline_sync::{
-<<<<<<< HEAD
-    Bytes, Config, Ending, Frame, Life, Obstacle, Outcome, PROTOCOL_VERSION, RaceResult, Seat,
-    SecretKey, Setup, Statement, Time, USUAL_SEATS,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    Bytes, Config, Frame, Life, Outcome, PROTOCOL_VERSION, RaceResult, Seat, SecretKey, Setup,
-    Time, USUAL_SEATS,
-=======
-    Frame, Life, Outcome, PROTOCOL_VERSION, RaceResult, Seat, SecretKey, Time, USUAL_SEATS,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    Ending, Frame, Life, Obstacle, Outcome, PROTOCOL_VERSION, RaceResult, Seat, SecretKey,
+    Statement, Time, USUAL_SEATS,
 };
 use skidline_watch::webrtc::{Booth, Follow, Venue};
 use skidline_webrtc::{Endpoint, Player, now, random};
@@ -43,82 +26,13 @@ use crate::queue::{Called, Queue, Wishes};
 use friends::Doubt;
 
 const BOT_PRESSES_PER_S: f64 = 3.0;
-<<<<<<< HEAD
-/// A host on a phone is away while it sends the link. With no limit, an open tab would keep a host's server up for ever.
-const WAIT_FOR_HOST: Duration = Duration::from_secs(10 * 60);
 const NO_LINK: &str =
     ". If the others were there, your networks let no link through: those need a TURN server";
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-/// A host on a phone is away while it sends the link. With no limit, an open tab would keep a host's server up for ever.
-const WAIT_FOR_HOST: Duration = Duration::from_secs(10 * 60);
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 thread_local! {
     static TRACE: RefCell<String> = const { RefCell::new(String::new()) };
 }
 
-<<<<<<< HEAD
-/// All that must outlast a reload. The page stores it as JSON. It never holds a life.
-#[derive(Serialize, Deserialize)]
-pub struct Locker {
-    pub link: Link,
-    pub seed: Bytes<32>,
-    name: String,
-    /// For a host: how long its races last, and with how many people the first starts by itself.
-    seconds: u32,
-    expected: usize,
-    /// The last race that got as far as the start.
-    pub card: Option<Card>,
-    is_over: bool,
-    pub result: Option<String>,
-    /// What goes beside each place of its ranking.
-    #[serde(default)]
-    notes: Vec<String>,
-    /// How the race ended for this seat, in words, and whether the player left it.
-    summary: Option<String>,
-    #[serde(default)]
-    has_left: bool,
-    /// The signed record of a race that broke off with no result.
-    abandonment: Option<String>,
-    /// Of cheating that was seen too late to void the race.
-    proof: Option<String>,
-    /// The player has asked for another race since.
-    wants_more: bool,
-    /// There was none to be had.
-    #[serde(default)]
-    was_turned_back: bool,
-    /// If spectators may watch through this seat, how many seconds behind.
-    feed: Option<u32>,
-}
-
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-/// All that must outlast a reload. The page stores it as JSON. It never holds a life.
-#[derive(Serialize, Deserialize)]
-pub struct Locker {
-    pub link: Link,
-    pub seed: Bytes<32>,
-    name: String,
-    /// For a host: how long its races last, and with how many people the first starts by itself.
-    seconds: u32,
-    expected: usize,
-    /// The last race that got as far as the start.
-    pub card: Option<Card>,
-    is_over: bool,
-    pub result: Option<String>,
-    /// What goes beside each place of its ranking.
-    #[serde(default)]
-    notes: Vec<String>,
-    /// The signed record of a race that broke off with no result.
-    abandonment: Option<String>,
-    /// The player has asked for another race since.
-    wants_more: bool,
-    /// If spectators may watch through this seat, how many seconds behind.
-    feed: Option<u32>,
-}
-
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 /// What the page shows around the canvas.
 #[derive(Default, Serialize)]
 struct Status {
@@ -148,140 +62,9 @@ struct Status {
     lacks_result: bool,
     /// The STUN and TURN servers that it does without.
     servers: Vec<String>,
-<<<<<<< HEAD
-}
-
-/// What a player of this name is called in a race.
-#[wasm_bindgen]
-pub fn label(name: String) -> String {
-    skidline_lobby::Player::label_of(&name)
-}
-
-/// The locker of a player who follows `link`.
-#[wasm_bindgen]
-pub fn locker_to_join(link: &str, name: String) -> Result<String, JsError> {
-    Ok(serde_json::to_string(&Locker::new(link.parse()?, random(), name))?)
-}
-
-/// The locker of a player who opens a race of their own.
-#[wasm_bindgen]
-pub fn locker_to_host(
-    page: String,
-    introducer: String,
-    name: String,
-    seconds: u32,
-    expected: usize,
-) -> Result<String, JsError> {
-    let seed = random();
-    let link = Link {
-        page,
-        introducer,
-        secret: Secret::draw(),
-        host: SecretKey::from_seed(seed.0).public(),
-    };
-    let (seconds, expected) = (seconds.clamp(1, 3600), expected.clamp(2, USUAL_SEATS));
-    Ok(serde_json::to_string(&Locker { seconds, expected, ..Locker::new(link, seed, name) })?)
-}
-
-impl Locker {
-    fn new(link: Link, seed: Bytes<32>, name: String) -> Locker {
-        let (card, result) = (None, None);
-        Locker {
-            link,
-            seed,
-            name,
-            seconds: 0,
-            expected: 0,
-            card,
-            is_over: false,
-            result,
-            notes: Vec::new(),
-            summary: None,
-            has_left: false,
-            abandonment: None,
-            proof: None,
-            wants_more: false,
-            was_turned_back: false,
-            feed: None,
-        }
-    }
-
-    /// The last race's `roster.json`, with the players' names, which the race's own name vouches for.
-    pub fn roster(&self) -> Option<String> {
-        let card = self.card.as_ref()?;
-        let mut roster = serde_json::to_value(card.roster().ok()?).ok()?;
-        roster["protocol"] = card.protocol().into();
-        roster["names"] = card.names().0[..card.players.len()].into();
-        Some(roster.to_string())
-    }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-}
-
-/// What a player of this name is called in a race.
-#[wasm_bindgen]
-pub fn label(name: String) -> String {
-    let (key, life) = (SecretKey::from_seed([0; 32]).public(), random());
-    skidline_lobby::Player { name, bot: false, key, address: None, life }.label()
-}
-
-/// The locker of a player who follows `link`.
-#[wasm_bindgen]
-pub fn locker_to_join(link: &str, name: String) -> Result<String, JsError> {
-    Ok(serde_json::to_string(&Locker::new(link.parse()?, random(), name))?)
-}
-
-/// The locker of a player who opens a race of their own.
-#[wasm_bindgen]
-pub fn locker_to_host(
-    page: String,
-    introducer: String,
-    name: String,
-    seconds: u32,
-    expected: usize,
-) -> Result<String, JsError> {
-    let seed = random();
-    let link = Link {
-        page,
-        introducer,
-        secret: Secret::draw(),
-        host: SecretKey::from_seed(seed.0).public(),
-    };
-    let (seconds, expected) = (seconds.clamp(1, 3600), expected.clamp(2, USUAL_SEATS));
-    Ok(serde_json::to_string(&Locker { seconds, expected, ..Locker::new(link, seed, name) })?)
-}
-
-impl Locker {
-    fn new(link: Link, seed: Bytes<32>, name: String) -> Locker {
-        let (card, result) = (None, None);
-        Locker {
-            link,
-            seed,
-            name,
-            seconds: 0,
-            expected: 0,
-            card,
-            is_over: false,
-            result,
-            notes: Vec::new(),
-            abandonment: None,
-            wants_more: false,
-            feed: None,
-        }
-    }
-
-    /// The last race's `roster.json`, with the players' names, which the race's own name vouches for.
-    pub fn roster(&self) -> Option<String> {
-        let card = self.card.as_ref()?;
-        let mut roster = serde_json::to_value(card.roster().ok()?).ok()?;
-        roster["protocol"] = card.protocol().into();
-        roster["names"] = card.names().0[..card.players.len()].into();
-        Some(roster.to_string())
-    }
-=======
     /// Who would hear it in the chat, with the round trip to each in milliseconds.
     listeners: Vec<(String, u128)>,
     redrawn: Option<String>,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 #[wasm_bindgen]
@@ -308,7 +91,7 @@ pub struct Racer {
     replay: Vec<u8>,
     /// The last frame, the ranking and who was removed, until the screen has come to that frame.
     end: Option<(Frame, Vec<Seat>, Vec<Seat>)>,
-    /// Why a guest who has not raced yet has no answer, and since when.
+    /// Why a guest has no answer, and since when.
     unanswered: Option<(HostGone, Time)>,
     /// That the host drew this race's track more than once.
     redrawn: Option<String>,
@@ -413,60 +196,12 @@ impl Racer {
             Some(link) => self.mind_the_lobby(&link, start),
             None => self.mind_the_queue(),
         }
-<<<<<<< HEAD
-        let Phase::Lobby { life, visit, notice } = &mut self.phase else { return Ok(()) };
-        let since = self.unanswered.take().map_or(now(), |(_, since)| since);
-        *notice = match visit.as_deref_mut().map_or(Ok(own), Visit::poll) {
-            Ok(notice) => notice,
-            Err(gone) if now() - since < WAIT_FOR_HOST => {
-                self.unanswered = Some((gone, since));
-                None
-            }
-            Err(gone) => {
-                return self.turn_back(format!("There is no next race, since {gone}"), gone);
-            }
-        };
-        match (notice.clone(), *life) {
-            (Some(Notice::Refused(it @ Refusal::Started)), _) => {
-                self.turn_back("The next race has started without you".into(), it)
-            }
-            (Some(Notice::Refused(it)), _) => {
-                self.turn_back(format!("You are not in the next race: {it}"), it)
-            }
-            (Some(Notice::Start(card)), life) => self.race(card, life),
-            _ => match (self.unanswered, &self.scene.stage) {
-                (Some((gone, _)), Stage::Lobby(_)) => {
-                    self.show_last_race(format!("There is no next race yet, since {gone}"))
-                }
-                (None, Stage::Over(_)) => {
-                    self.show_lobby();
-                    Ok(())
-                }
-                _ => Ok(()),
-            },
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let Phase::Lobby { life, visit, notice } = &mut self.phase else { return Ok(()) };
-        let since = self.unanswered.take().map_or(now(), |(_, since)| since);
-        *notice = match visit.as_deref_mut().map_or(Ok(own), Visit::poll) {
-            Ok(notice) => notice,
-            Err(gone) if self.locker.card.is_none() && now() - since < WAIT_FOR_HOST => {
-                self.unanswered = Some((gone, since));
-                None
-            }
-            Err(gone) => return self.turn_back(gone),
-        };
-        match (notice.clone(), *life) {
-            (Some(Notice::Refused(refusal)), _) => self.turn_back(refusal),
-            (Some(Notice::Start(card)), life) => self.race(card, life),
-            _ => Ok(()),
-=======
     }
 
     /// Keeps the player out of a league's queue while it is so.
     pub fn set_away(&self, is_away: bool) {
         if let Phase::Queue(queue) = &self.phase {
             queue.set_away(is_away);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
     }
 
@@ -480,16 +215,8 @@ impl Racer {
     /// One animation frame.
     pub fn frame(&mut self) -> Result<(), JsError> {
         if let Phase::Racing(player, live) = &mut self.phase {
-<<<<<<< HEAD
-            let button = self.bot.as_mut().map_or(self.is_pressed, |bot| bot.button(now()));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            let pressed = self.button.0 | std::mem::take(&mut self.button.1);
-            let button = self.bot.as_mut().map_or(pressed, |bot| bot.button(now()));
-=======
             let was_over = self.locker.is_over;
-            let pressed = self.button.0 | std::mem::take(&mut self.button.1);
-            let button = self.bot.as_mut().map_or(pressed, |bot| bot.button(now()));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+            let button = self.bot.as_mut().map_or(self.is_pressed, |bot| bot.button(now()));
             live.refresh(player, button, &mut self.scene)?;
             // It has chosen to go, and has no button left with which to say so again.
             if player.has_left() && !player.is_unranked() {
@@ -498,14 +225,10 @@ impl Racer {
             player.with_node(|node| {
                 self.booth.iter_mut().for_each(|booth| booth.tick(node, now()));
                 self.replay.extend(node.take_replay());
-                self.locker.proof =
-                    node.late_proof().map(|it| it.to_json()).or(self.locker.proof.take());
             });
             if let Some(ending) = player.ending().filter(|_| !self.locker.is_over) {
                 (self.locker.is_over, self.locker.result) =
                     (true, ending.result().map(RaceResult::to_json));
-<<<<<<< HEAD
-                self.locker.abandonment = player.abandonment().map(|it| it.to_json());
                 self.locker.has_left = player.has_left();
                 if let Stage::Over(verdict) = &mut self.scene.stage {
                     if matches!(
@@ -520,10 +243,6 @@ impl Racer {
                     }
                     self.locker.summary = Some(verdict.summary.clone());
                 }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-                self.locker.abandonment = player.abandonment().map(|it| it.to_json());
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
                 let statement = ending.result().and_then(|it| it.verify(player.roster()).ok());
                 self.end = statement.and_then(|it| match it.outcome {
                     Outcome::Finished { frame, ranking, .. } => Some((frame, ranking, it.removed)),
@@ -606,11 +325,23 @@ impl Racer {
 
     /// Goes back to the lobby or the queue, once this race needs the tab no more.
     pub fn again(&mut self) -> Result<(), JsError> {
-<<<<<<< HEAD
-        match (&self.phase, &self.scene.stage) {
-            (Phase::Over, _) | (Phase::Lobby { .. }, Stage::Over(_)) => self.gather(random()),
-            _ => Ok(()),
+        let is_on_a_result = matches!(
+            (&self.phase, &self.scene.stage),
+            (Phase::Over, _) | (Phase::Lobby { .. }, Stage::Over(_))
+        );
+        match (self.locker.link(), &self.client) {
+            _ if !is_on_a_result => {}
+            (None, None) => {}
+            (Some(link), _) => self.gather(&link.clone(), self.lot())?,
+            (_, Some(client)) => {
+                let Locker { name, card, result, .. } = &self.locker;
+                let gave_up = card.as_ref().filter(|_| result.is_none()).map(|it| it.race.clone());
+                let entry = self.wishes.entry(label(name), gave_up)?;
+                self.wait_in(Phase::Queue(Queue::join(client, &self.key, entry)));
+                self.endpoint = None;
+            }
         }
+        Ok(())
     }
 
     /// Ends the race with a verified `result` from a rival, while the status is `lacks_result`.
@@ -618,9 +349,10 @@ impl Racer {
         let Some(card) = self.locker.card.clone().filter(|_| self.lacks_result()) else {
             return Ok(());
         };
+        self.take_papers();
         (self.locker.is_over, self.locker.result) = (true, Some(result));
         self.phase = Phase::Over;
-        self.endpoint.take_if(|_| self.room.is_none() && self.doubt.is_none());
+        self.hang_up();
         self.recall(&card)
     }
 
@@ -639,22 +371,6 @@ impl Racer {
         {
             (self.locker.notes, self.end) = (notes(&scene, ranking, removed, true), None);
         }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        if matches!(self.phase, Phase::Over) { self.gather(random()) } else { Ok(()) }
-=======
-        match (self.locker.link(), &self.client) {
-            _ if !matches!(self.phase, Phase::Over) => {}
-            (None, None) => {}
-            (Some(link), _) => self.gather(&link.clone(), self.lot())?,
-            (_, Some(client)) => {
-                let Locker { name, card, result, .. } = &self.locker;
-                let gave_up = card.as_ref().filter(|_| result.is_none()).map(|it| it.race.clone());
-                let entry = self.wishes.entry(label(name), gave_up)?;
-                self.wait_in(Phase::Queue(Queue::join(client, &self.key, entry)));
-                self.endpoint = None;
-            }
-        }
-        Ok(())
     }
 
     /// Sends a line to the chat, or says why not.
@@ -666,7 +382,6 @@ impl Racer {
     /// The next line of the chat.
     pub fn poll_line(&mut self) -> Option<String> {
         self.company.as_mut()?.poll_line()
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     /// What to store, as JSON.
@@ -696,44 +411,8 @@ impl Racer {
         let mut status =
             Status { link, is_host, frame: self.scene.race.frame().0, ..Status::default() };
         match (&self.phase, &self.scene.stage) {
-<<<<<<< HEAD
-            (Phase::Lobby { notice, .. }, Stage::Lobby(_)) => {
-                let is_introduced = self.endpoint.as_ref().is_some_and(Endpoint::is_introduced);
-                if let Some(Notice::Gathering(people)) = notice {
-                    status.names = people.iter().map(|it| it.label()).collect();
-                    status.own = people.iter().position(|it| it.key == self.key.public());
-                }
-                status.can_start = is_host && status.names.len() > 1;
-                (status.phase, status.text) =
-                    ("lobby", lobby_text(notice, is_host, is_introduced).into());
-                if let Some((gone, _)) = self.unanswered {
-                    (status.text, status.is_unanswered) =
-                        (format!("Still trying, but {gone}"), true);
-                }
-                let unusable = self.endpoint.iter().flat_map(Endpoint::unusable_servers);
-                status.servers = unusable.map(|it| format!("This seat {it}.")).collect();
-            }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            (Phase::Lobby { notice, .. }, _) => {
-                let is_introduced = self.endpoint.as_ref().is_some_and(Endpoint::is_introduced);
-                if let Some(Notice::Gathering(people)) = notice {
-                    status.names = people.iter().map(|it| it.label()).collect();
-                    status.own = people.iter().position(|it| it.key == self.key.public());
-                }
-                status.can_start = is_host && status.names.len() > 1;
-                (status.phase, status.text) =
-                    ("lobby", lobby_text(notice, is_host, is_introduced).into());
-                if let Some((gone, _)) = self.unanswered {
-                    (status.text, status.is_unanswered) =
-                        (format!("Still trying, but {gone}"), true);
-                }
-                let unusable = self.endpoint.iter().flat_map(Endpoint::unusable_servers);
-                status.servers = unusable.map(|it| format!("This seat {it}.")).collect();
-            }
-=======
-            (Phase::Lobby { notice, .. }, _) => self.show_the_lobby(notice, &mut status),
+            (Phase::Lobby { notice, .. }, Stage::Lobby(_)) => self.show_the_lobby(notice, &mut status),
             (Phase::Queue(queue), _) => (status.phase, status.text) = ("queue", queue.text()),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             (_, Stage::Over(verdict)) => {
                 status.names =
                     verdict.ranking.iter().map(|&it| self.scene.names[it].clone()).collect();
@@ -757,12 +436,6 @@ impl Racer {
             }
             _ => status.phase = "racing",
         }
-<<<<<<< HEAD
-        status.watch_link = self.locker.feed.map(|_| self.follow().to_string());
-        status.lacks_result = self.lacks_result();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        status.watch_link = self.locker.feed.map(|_| self.follow().to_string());
-=======
         // A relay is first asked when the race begins, so its refusal is shown with the ending.
         let unusable = self.endpoint.iter().flat_map(Endpoint::unusable_servers);
         status.servers = unusable.map(|it| format!("This seat {it}.")).collect();
@@ -776,7 +449,7 @@ impl Racer {
         status.watch_link = self.locker.feed.and(self.follow()).map(|it| it.to_string());
         status.is_overdue =
             status.phase == "racing" && matches!(self.scene.stage, Stage::Overdue(_));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        status.lacks_result = self.lacks_result();
         status.is_busy = matches!(self.phase, Phase::Racing(..));
         status.seat = Some(self.scene.seat).filter(|_| status.phase != "lobby");
         Ok(serde_json::to_string(&status)?)
@@ -788,29 +461,19 @@ impl Racer {
         self.locker.link().is_some_and(|it| it.host == self.key.public())
     }
 
-<<<<<<< HEAD
     fn lacks_result(&self) -> bool {
         self.locker.result.is_none()
             && !self.locker.has_left
             && match &self.phase {
                 Phase::Racing(player, _) => self.locker.is_over || player.obstacle().is_some(),
                 Phase::Over => true,
-                Phase::Lobby { .. } => false,
+                Phase::Lobby { .. } | Phase::Queue(_) => false,
             }
     }
 
-    fn follow(&self) -> Follow {
-        let Link { page, introducer, secret, .. } = &self.locker.link;
-        Follow { player: self.key.public(), venue: Venue::beside(page, introducer, &secret.name()) }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    fn follow(&self) -> Follow {
-        let Link { page, introducer, secret, .. } = &self.locker.link;
-        Follow { player: self.key.public(), venue: Venue::beside(page, introducer, &secret.name()) }
-=======
     fn follow(&self) -> Option<Follow> {
         let venue = |it: &Link| Venue::beside(&it.page, &it.introducer, &it.secret.name());
         Some(Follow { player: self.key.public(), venue: self.locker.link().map(venue)? })
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     fn see_off_spectators(&mut self) {
@@ -832,6 +495,7 @@ impl Racer {
         if matches!(self.phase, Phase::Over)
             && self.herald.is_none()
             && self.room.is_none()
+            && self.doubt.is_none()
             && !has_a_host
         {
             (self.company, self.endpoint) = (None, None);
@@ -841,128 +505,46 @@ impl Racer {
     fn wait_in(&mut self, phase: Phase) {
         self.take_papers();
         (self.herald, self.doubt, self.deadline) = (None, None, None);
-        (self.phase, self.locker.wants_more) = (phase, true);
+        (self.phase, self.unanswered) = (phase, None);
+        self.show_waiting();
+    }
+
+    fn show_waiting(&mut self) {
+        self.locker.wants_more = true;
         (self.scene.stage, self.scene.prompt) = (Stage::Lobby(Vec::new()), String::new());
     }
 
-<<<<<<< HEAD
-    /// Goes from a rejoined race to the host's next one, if that is the [`Lookout`]'s advice.
-    fn look_out(&mut self) -> Result<(), JsError> {
-        let Some(mut doubt) = self.doubt.take() else { return Ok(()) };
-        let race = match &self.phase {
-            Phase::Racing(player, _) if player.has_left() => return Ok(()),
-            Phase::Racing(player, _) => player.view().status,
-            // It has the result from a rival, and never got back into the race.
-            _ => skidline_sync::Status::Lobby,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    /// Goes from a rejoined race to the host's next one, if that is the [`Lookout`]'s advice.
-    fn look_out(&mut self) -> Result<(), JsError> {
-        let (Some(mut doubt), Phase::Racing(player, _)) = (self.doubt.take(), &self.phase) else {
-            return Ok(());
-=======
     fn mind_the_queue(&mut self) -> Result<(), JsError> {
         let (Phase::Queue(queue), Organiser::League(league)) =
             (&mut self.phase, &mut self.locker.organiser)
         else {
             return Ok(());
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         };
-<<<<<<< HEAD
-        match doubt.lookout.advise(now(), race, doubt.notice.as_ref()) {
-            Advice::Wait => {}
-            Advice::Ask => {
-                let mut visit = doubt.visit.take().map_or_else(|| self.visit(doubt.life), Ok)?;
-                let polled = visit.poll();
-                (doubt.visit, doubt.notice) =
-                    (polled.is_ok().then_some(visit), polled.ok().flatten());
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        match doubt.lookout.advise(now(), player.view().status, doubt.notice.as_ref()) {
-            _ if player.has_left() => return Ok(()),
-            Advice::Wait => {}
-            Advice::Ask => {
-                let mut visit = doubt.visit.take().map_or_else(|| self.visit(doubt.life), Ok)?;
-                let polled = visit.poll();
-                (doubt.visit, doubt.notice) =
-                    (polled.is_ok().then_some(visit), polled.ok().flatten());
-=======
         match queue.poll() {
             None => Ok(()),
-            Some(Err(refusal)) => self.turn_back(refusal),
+            Some(Err(it)) => self.turn_back(format!("There is no next race, since {it}"), it),
             Some(Ok(Called { signed, card, life, deadline })) => {
                 (league.call, self.deadline) = (Some(signed), Some(deadline));
                 self.race(card, life)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             }
-<<<<<<< HEAD
-            Advice::Stay => {
-                self.endpoint.take_if(|_| matches!(self.phase, Phase::Over));
-                return Ok(());
-            }
-            Advice::MoveOn => return self.gather(doubt.life),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            Advice::Stay => return Ok(()),
-            Advice::MoveOn => return self.gather(doubt.life),
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
     }
 
-<<<<<<< HEAD
-    fn gather(&mut self, life: Life) -> Result<(), JsError> {
-        (self.herald, self.doubt) = (None, None);
-        self.endpoint()?;
-        let (is_host, me, mut visit) = (self.is_host(), self.me(life), None);
-        let Locker { link, seconds, expected, .. } = &self.locker;
-        match &mut self.room {
-            Some(room) => room.reopen(me),
-            None if is_host => {
-                let introducer = Some(link.introducer.clone());
-                self.room = Some(Room::new(link.secret, me, *expected, *seconds, introducer))
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    fn gather(&mut self, life: Life) -> Result<(), JsError> {
-        (self.herald, self.doubt) = (None, None);
-        self.endpoint()?;
-        let (is_host, me, mut visit) = (self.is_host(), self.me(life), None);
-        let Locker { link, seconds, expected, .. } = &self.locker;
-        match &mut self.room {
-            Some(room) => room.reopen(me),
-            None if is_host => {
-                self.room = Some(Room::new(link.secret, me, *expected, *seconds, None))
-=======
     /// A record can come before the ending, and a proof after it, in a hidden tab too.
     fn take_papers(&mut self) {
         let proof = match &self.phase {
             Phase::Racing(player, _) => {
                 self.locker.abandonment = player.abandonment().map(|it| it.to_json());
                 player.late_proof()
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             }
-<<<<<<< HEAD
-            None => visit = Some(self.visit(life)?),
-        }
-        (self.phase, self.unanswered) = (Phase::Lobby { life, visit, notice: None }, None);
-        self.show_lobby();
-        Ok(())
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            None => visit = Some(self.visit(life)?),
-        }
-        (self.phase, self.locker.wants_more) = (Phase::Lobby { life, visit, notice: None }, true);
-        (self.scene.stage, self.scene.prompt) = (Stage::Lobby(Vec::new()), String::new());
-        Ok(())
-=======
             _ => self.herald.as_ref().and_then(Player::late_proof),
         };
         self.locker.proof = proof.map(|it| it.to_json()).or(self.locker.proof.take());
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
-    }
-
-    fn show_lobby(&mut self) {
-        self.locker.wants_more = true;
-        (self.scene.stage, self.scene.prompt) = (Stage::Lobby(Vec::new()), String::new());
     }
 
     fn race(&mut self, card: Card, life: Life) -> Result<(), JsError> {
         self.set_scene(&card)?;
+        self.locker.proof.take_if(|_| self.locker.card.as_ref() != Some(&card));
         self.locker.card = Some(card.clone());
         let (game, mut setup) = (Watched::new(card.game()), self.locker.setup(life)?);
         if let Some((start_by, _)) = self.deadline {
@@ -977,20 +559,9 @@ impl Racer {
         self.end = None;
         self.phase = Phase::Racing(Box::new(player), Live::default());
         let locker = &mut self.locker;
-<<<<<<< HEAD
-        (locker.abandonment, locker.notes, locker.summary) = Default::default();
-        locker.proof.take_if(|_| locker.card.as_ref() != Some(&card));
+        (locker.result, locker.abandonment, locker.summary) = (None, None, None);
         (locker.has_left, locker.was_turned_back) = (false, false);
-        (locker.card, locker.result, locker.is_over, locker.wants_more) =
-            (Some(card), None, false, false);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        (locker.abandonment, locker.notes) = (None, Vec::new());
-        (locker.card, locker.result, locker.is_over, locker.wants_more) =
-            (Some(card), None, false, false);
-=======
-        (locker.result, locker.abandonment, locker.proof) = (None, None, None);
         (locker.notes, locker.is_over, locker.wants_more) = (Vec::new(), false, false);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         Ok(())
     }
 
@@ -1001,13 +572,12 @@ impl Racer {
         Booth::open(self.key.clone(), &card.roster().ok()?, &venue, hold_back, card.names().0).ok()
     }
 
-<<<<<<< HEAD
-    /// The lobby has no race for this player. One who has raced is shown that race again, with the `news`.
+    /// There is no race for this player. One who has raced is shown that race again, with the `news`.
     fn turn_back(&mut self, news: String, why: impl std::error::Error) -> Result<(), JsError> {
         if self.locker.card.is_none() {
             return Err(why.into());
         }
-        (self.phase, self.endpoint) = (Phase::Over, None);
+        (self.phase, self.company, self.endpoint) = (Phase::Over, None, None);
         self.show_last_race(news)
     }
 
@@ -1015,18 +585,6 @@ impl Racer {
     fn show_last_race(&mut self, news: String) -> Result<(), JsError> {
         let Some(card) = self.locker.card.clone() else { return Ok(()) };
         (self.locker.wants_more, self.locker.was_turned_back) = (false, true);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    /// There is no next race. The result of the last may not have been saved yet, so that is shown again.
-    fn turn_back(&mut self, why: impl std::error::Error) -> Result<(), JsError> {
-        let Some(card) = self.locker.card.clone() else { return Err(why.into()) };
-        (self.phase, self.endpoint, self.locker.wants_more) = (Phase::Over, None, false);
-=======
-    /// There is no next race. The result of the last may not have been saved yet, so that is shown again.
-    fn turn_back(&mut self, why: impl std::error::Error) -> Result<(), JsError> {
-        let Some(card) = self.locker.card.clone() else { return Err(why.into()) };
-        (self.company, self.endpoint) = (None, None);
-        (self.phase, self.locker.wants_more) = (Phase::Over, false);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         self.recall(&card)?;
         if let Stage::Over(verdict) = &mut self.scene.stage {
             verdict.summary += &format!(". {news}");
@@ -1042,11 +600,7 @@ impl Racer {
             Some(result) => Verdict::of_result(&result, &self.locker.roster()?, &self.scene.names),
             None => Verdict {
                 ranking: Vec::new(),
-                summary: self
-                    .locker
-                    .summary
-                    .clone()
-                    .unwrap_or("You have no result of this race".into()),
+                summary: self.locker.summary.clone().unwrap_or("You have no result of this race".into()),
                 verified: false,
             },
         });
@@ -1071,7 +625,6 @@ impl Racer {
         Ok(())
     }
 }
-<<<<<<< HEAD
 
 /// What goes beside each place of the ranking.
 fn notes(scene: &Scene, ranking: &[Seat], removed: &[Seat], has_times: bool) -> Vec<String> {
@@ -1082,32 +635,3 @@ fn notes(scene: &Scene, ranking: &[Seat], removed: &[Seat], has_times: bool) -> 
     };
     ranking.iter().map(note).collect()
 }
-
-fn lobby_text(notice: &Option<Notice>, is_host: bool, is_introduced: bool) -> &'static str {
-    match notice {
-        _ if !is_introduced => "Looking for the server that introduces the players…",
-        Some(Notice::Gathering(_)) if is_host => {
-            "Send your friends the link, and start when they are in."
-        }
-        Some(Notice::Gathering(_)) => "The host starts the race. Keep this tab in view.",
-        Some(Notice::Filling(_)) => "The race is about to start…",
-        Some(Notice::Closed) => "Waiting for the host to open the next race…",
-        _ => "Looking for the host…",
-    }
-}
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-
-fn lobby_text(notice: &Option<Notice>, is_host: bool, is_introduced: bool) -> &'static str {
-    match notice {
-        _ if !is_introduced => "Looking for the server that introduces the players…",
-        Some(Notice::Gathering(_)) if is_host => {
-            "Send your friends the link, and start when they are in."
-        }
-        Some(Notice::Gathering(_)) => "The host starts the race. Keep this tab in view.",
-        Some(Notice::Filling(_)) => "The race is about to start…",
-        Some(Notice::Closed) => "Waiting for the host to open the next race…",
-        _ => "Looking for the host…",
-    }
-}
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)

@@ -5,22 +5,10 @@
 use std::time::Duration;
 
 use skidline_kart::{Rules, Skidline};
-<<<<<<< HEAD
 use skidline_lobby::Swap;
 use skidline_sync::{Recording, Roster, SecretKey};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_sync::{MAX_DATAGRAM, PublicKey, SecretKey, Time, USUAL_SEATS};
-=======
-use skidline_sync::{MAX_DATAGRAM, MAX_SEATS, PublicKey, SecretKey, Time};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use skidline_watch::Rerun;
-<<<<<<< HEAD
 use skidline_webrtc::now;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_webrtc::{Datagram, Endpoint, Meeting, now};
-=======
-use skidline_webrtc::{Datagram, Endpoint, now};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use wasm_bindgen::prelude::*;
 
 use crate::locker::Locker;
@@ -53,8 +41,7 @@ impl Reel {
     #[wasm_bindgen(constructor)]
     pub fn new(locker: &str, own: Vec<u8>) -> Result<Reel, JsError> {
         let locker: Locker = serde_json::from_str(locker)?;
-<<<<<<< HEAD
-        let (Some(card), Some(roster_json)) = (&locker.card, locker.roster()) else {
+        let (Some(card), Some(roster_json)) = (&locker.card, locker.roster_file()) else {
             return Err(JsError::new("there has been no race"));
         };
         let is_native = card.players.iter().any(|it| it.address.is_some());
@@ -68,61 +55,14 @@ impl Reel {
             None => {
                 (Vec::new(), 2 * Duration::from_secs(card.seconds.into()) + STAY, Duration::ZERO)
             }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let (Some(card), Some(roster), Some(result)) =
-            (&locker.card, locker.roster(), &locker.result)
-        else {
-            return Err(JsError::new("the race has no result"));
-=======
-        let (Some(card), Some(roster), Some(result)) =
-            (&locker.card, locker.roster_file(), &locker.result)
-        else {
-            return Err(JsError::new("the race has no result"));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         };
         let key = SecretKey::from_seed(locker.seed.0);
-<<<<<<< HEAD
-        let swap = Swap::open(card, &locker.link.introducer, key, offered);
-        let (roster, result) = (card.roster()?, locker.result);
+        let swap = Swap::open(card, locker.meeting(), key, offered);
+        let (roster, result) = (locker.roster()?, locker.result);
         let mut reel = Reel { roster, roster_json, result, own, whole: None, swap, patience, stay };
         reel.whole = reel.playable(&[&reel.own]);
         reel.swap.iter_mut().filter(|_| reel.whole.is_none()).for_each(Swap::fetch);
         Ok(reel)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let by_link = card.players.iter().filter(|it| it.address.is_none() && !it.bot);
-        let rivals = Vec::from_iter(by_link.map(|it| it.key).filter(|it| *it != key.public()));
-        let room = format!("{}-replay-{}", card.room(), card.heat);
-        let meeting = Meeting::new(&locker.link.introducer, room);
-        let endpoint = (!rivals.is_empty()).then(|| Endpoint::open(key, &meeting).ok()).flatten();
-        let head = [roster.as_bytes(), b"\n", result.as_bytes()].concat();
-        let whole = playable(&[&head, &own]);
-        let mut sources = Vec::new();
-        if let Some(endpoint) = &endpoint {
-            endpoint.admit_strangers(USUAL_SEATS);
-            for &key in rivals.iter().filter(|_| whole.is_none()) {
-                endpoint.connect(key);
-                sources.push(Source { key, count: None, parts: BTreeMap::new(), next: 0 });
-            }
-        }
-        Ok(Reel { head, own, whole, sources, rivals, endpoint, helped: now(), needed: now() })
-=======
-        let by_link = card.players.iter().filter(|it| it.address.is_none() && !it.bot);
-        let rivals = Vec::from_iter(by_link.map(|it| it.key).filter(|it| *it != key.public()));
-        let mut meeting = locker.meeting();
-        meeting.room += &format!("-replay-{}", card.heat);
-        let endpoint = (!rivals.is_empty()).then(|| Endpoint::open(key, &meeting).ok()).flatten();
-        let head = [roster.as_bytes(), b"\n", result.as_bytes()].concat();
-        let whole = playable(&[&head, &own]);
-        let mut sources = Vec::new();
-        if let Some(endpoint) = &endpoint {
-            endpoint.admit_strangers(MAX_SEATS);
-            for &key in rivals.iter().filter(|_| whole.is_none()) {
-                endpoint.connect(key);
-                sources.push(Source { key, count: None, parts: BTreeMap::new(), next: 0 });
-            }
-        }
-        Ok(Reel { head, own, whole, sources, rivals, endpoint, helped: now(), needed: now() })
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     /// Call it at each refresh or so, and from a timer. Says whether it has more to do.

@@ -62,14 +62,10 @@ pub fn drive(
             driver.close();
             return see_out(player, scene);
         }
-<<<<<<< HEAD
         driver.changes().into_iter().for_each(|is_down| player.read_controls(is_down.into()));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
         if driver.finishes_unranked() {
             let _the_missing_are_back = player.finish_unranked();
         }
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         live.refresh(&mut player, driver.button(), scene)?;
         (scene.unsaved, scene.summary) = (player.unsaved().into(), player.summary());
         if player.view().status == Status::Lobby

@@ -1,12 +1,7 @@
 //! `skidline watch`. The program `skidline` runs it over UDP, and `skidline-online` over WebRTC.
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
-<<<<<<< HEAD:crates/grandstand/src/lib.rs
-#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
-||||||| bd98d02d (Put the tree back to 5b4cea25):crates/grandstand/src/lib.rs
-=======
 #![allow(missing_docs, reason = "clap would print them as help")]
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25):crates/window/src/grandstand.rs
 
 use std::fmt::Display;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};

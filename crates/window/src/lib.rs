@@ -5,6 +5,7 @@
 //! same race with no window. In a browser there is only a [`Live`] race, and a `Painter`.
 
 #![deny(missing_docs)]
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 #[cfg(not(target_arch = "wasm32"))]
 mod drive;

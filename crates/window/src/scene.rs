@@ -204,12 +204,7 @@ fn in_words(obstacle: Obstacle, names: &PerSeat<String>) -> String {
     match obstacle {
         Obstacle::Settings { setting, seats } => format!("For {}, {setting} differs", who(seats)),
         Obstacle::Absent(seats) => format!("Too few in touch without {}", who(seats)),
-<<<<<<< HEAD
-        Obstacle::Stuck(seats) => format!("Waiting for {}", who(seats)),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
         Obstacle::Stuck(seats) => format!("The race can't go on without {}", who(seats)),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         Obstacle::Diverged { seats, .. } => format!("Out of sync with {}", who(seats)),
         Obstacle::Replaced => "You are racing in another window".into(),
         Obstacle::NotAdmitted => "Too few players are left to let you in".into(),

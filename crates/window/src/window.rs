@@ -2,12 +2,7 @@
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-<<<<<<< HEAD
-use std::sync::{Arc, Mutex};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 use minifb::{InputCallback, ScaleMode, WindowOptions};
 use skidline_net::Player;
@@ -55,9 +50,7 @@ impl Keyboard {
     fn typed(&self) -> MutexGuard<'_, String> {
         self.typed.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
 
-impl Keyboard {
     /// A key that is let go after the focus has gone tells only the other window.
     fn handle_focus(&self, has_focus: bool) {
         if self.has_focus.swap(has_focus, Relaxed) && !has_focus {
@@ -168,19 +161,13 @@ impl Window {
 
     /// As [`drive`], with the player at the controls. Returns the key that ended the result screen.
     pub fn race(&mut self, player: Player<Watched>, scene: &mut Scene) -> io::Result<Key> {
-<<<<<<< HEAD
         self.drive(player, scene)?.map_or_else(|| self.wait(scene), Ok)
     }
 
     /// As [`race`](Window::race), but it does not wait for a key that has not been pressed yet.
     pub fn drive(&mut self, player: Player<Watched>, scene: &mut Scene) -> io::Result<Option<Key>> {
-        let mut person = Person { window: self, key: None };
-        let _before_the_race = person.changes();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let mut person = Person { window: self, key: None };
-=======
         let mut person = Person { window: self, key: None, has_chosen: false };
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        let _before_the_race = person.changes();
         drive(player, scene, &mut person)?;
         Ok(person.key)
     }

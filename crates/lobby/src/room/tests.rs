@@ -239,22 +239,10 @@ fn one_who_hides_and_one_who_comes_by_the_link_are_never_in_one_race() {
 #[test]
 fn a_host_that_is_left_alone_deals_no_card() {
     let (mut room, host) = (started(&[true]), player(0, true));
-<<<<<<< HEAD
-    for second in 25..=99 {
-        start_in(&mut room, second..=second);
-        assert!(!matches!(room.notice(&host.key), Notice::Start(_)), "one seat makes no roster");
-    }
-    assert_eq!(room.notice(&host.key), Notice::Gathering(vec![host.clone()]));
-    room.advance(Time(100_000_000), true);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let dealt_at = start_in(&mut started(&[true]), 25..=99);
-    assert_eq!(dealt_at, None, "known issue D47: a card with one seat makes no roster");
-=======
     assert_eq!(start_in(&mut room, 25..=99), Some(36));
     assert_eq!(start_in(&mut room, 37..=99), None);
     assert_eq!(room.notice(&host.key), Notice::Gathering(vec![host.clone()]));
     room.advance(Time(0), true);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     assert_eq!(room.notice(&host.key), Notice::Filling(7));
 }
 
@@ -315,43 +303,53 @@ fn the_roll_is_called_though_the_introducer_was_lost_and_found_between_two_looks
     assert_eq!(is_in_after(calls), [true, true, true, false]);
 }
 
-<<<<<<< HEAD
 #[test]
 fn the_next_race_does_not_start_with_a_newcomer_in_a_regulars_place() {
     let mut room = started(&[false, false]);
-    room.reopen(player(0, false));
+    room.reopen(player(0, false), &lot(0));
     let newcomer = player(2, false);
-    room.admit(Hello::new(&room.secret, newcomer.clone(), 0), Door::Link(newcomer.key)).unwrap();
+    room.admit(hello_of(&room.secret, newcomer.clone(), 0), Door::Link(newcomer.key)).unwrap();
     assert!(!room.advance(Time(1), false), "it goes by the head count");
 }
 
 #[test]
-fn a_regular_gets_its_place_back_from_the_latest_newcomer() {
+fn a_regulars_place_is_kept_from_newcomers() {
     let mut room = started(&[false, false]);
-    room.reopen(player(0, false));
+    room.reopen(player(0, false), &lot(0));
     let mut knock = |number: u8| {
-        room.admit(Hello::new(&room.secret, player(number, true), 0), Door::Ticket(number.into()))
+        room.admit(hello_of(&room.secret, player(number, true), 0), Door::Ticket(number.into()))
     };
-    (2..=8).for_each(|number| knock(number).unwrap());
-    assert_eq!((knock(9), knock(1)), (Err(Refusal::Full), Ok(())));
-    assert_eq!(room.notice(&player(8, true).key), Notice::Refused(Refusal::Full));
+    (2..=11).for_each(|number| knock(number).unwrap());
+    assert_eq!((knock(12), knock(1), knock(12)), (Err(Refusal::Full), Ok(()), Err(Refusal::Full)));
     assert!(room.advance(Time(1), false));
+}
+
+#[test]
+fn a_race_does_not_start_by_itself_with_a_ticket_holder_who_may_have_crashed() {
+    let secret = Secret::draw();
+    let mut room = Room::new(secret, player(0, true), &lot(0), 3, 60, None);
+    for number in [1, 2] {
+        let door = Door::Ticket(number.into());
+        room.admit(hello_of(&secret, player(number, true), 0), door).unwrap();
+        room.ask_who_is_there();
+        room.take_answer(door, room.round());
+    }
+    assert!(!room.advance(Time(0), false), "the first has not answered since the second came");
+    room.take_answer(Door::Ticket(1), room.round());
+    assert!(room.advance(Time(0), false));
 }
 
 #[test]
 fn a_guest_who_has_not_answered_the_roll_call_is_dealt_no_seat() {
     let mut room = started(&[false; 3]);
     room.call_the_roll(Some(1), Time(0));
-    let hello = Hello::new(&room.secret, player(1, false), 0);
+    let hello = hello_of(&room.secret, player(1, false), 0);
     room.admit(hello, Door::Link(player(1, false).key)).unwrap();
     room.advance(Time(1), false);
-    let notice = room.notice(&player(0, false).key);
-    assert!(!matches!(notice, Notice::Start(it) if it.players.len() == 3));
+    assert_eq!(room.notice(&player(0, false).key), Notice::Filling(0), "it is not called yet");
     room.call_the_roll(Some(1), Time(5_000_000));
     room.advance(Time(5_000_000), false);
-    assert!(
-        matches!(room.notice(&player(0, false).key), Notice::Start(it) if it.players.len() == 2)
-    );
+    assert_eq!(deal(&mut room).players.len(), 2);
 }
 
 #[test]
@@ -370,12 +368,10 @@ fn a_rejoiner_stays_for_as_long_as_its_race_keeps_its_seat() {
 fn a_name_that_only_looks_like_anothers_is_told_apart() {
     let mut room = started(&[false; 2]);
     room.advance(Time(1), false);
-    let Notice::Start(mut card) = room.notice(&player(0, false).key) else { panic!("no card") };
+    let mut card = deal(&mut room);
     // The second begins with a Cyrillic letter.
     (card.players[0].name, card.players[1].name) = ("Ann".into(), "\u{410}nn".into());
     assert_eq!(card.names().0[0], "Ann (0)", "known issue D324");
 }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+
 mod drawing;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)

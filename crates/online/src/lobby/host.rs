@@ -112,83 +112,47 @@ async fn inform(room: &watch::Sender<Room>, connection: &Connection, door: Door)
             _ = connection.closed() => return Ok(()),
         }
     }
-<<<<<<< HEAD
-    let mut admitted = Ok(());
-    room.send_if_modified(|room| {
-        admitted = room.admit(hello, door).inspect(|()| room.ask_who_is_there());
-        admitted.is_ok()
-    });
-    if let Err(refusal) = admitted {
-        send(connection, &Notice::Refused(refusal)).await?;
-        timeout(PATIENCE, connection.closed()).await?;
-        return Ok(());
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let mut admitted = Ok(());
-    room.send_if_modified(|room| {
-        admitted = room.admit(hello, door);
-        admitted.is_ok()
-    });
-    if let Err(refusal) = admitted {
-        send(connection, &Notice::Refused(refusal)).await?;
-        timeout(PATIENCE, connection.closed()).await?;
-        return Ok(());
-=======
     let admit = |hello| {
         let mut admitted = Ok(());
         room.send_if_modified(|room| {
-            admitted = room.admit(hello, door);
+            admitted = room.admit(hello, door).inspect(|()| room.ask_who_is_there());
             admitted.is_ok()
         });
         admitted
     };
     if let Err(refusal) = admit(hello) {
         return refuse(connection, refusal).await;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
-<<<<<<< HEAD
-    loop {
-        let (notice, round) = {
-            let room = changes.borrow_and_update();
-            (room.notice(&key), room.round())
-        };
-        let stream = send(connection, &notice).await?;
-        let take_answer = async {
-            if stream.stopped().await.is_ok() {
-                // No notice changes by it.
-                room.send_if_modified(|room| {
-                    room.take_answer(door, round);
-                    false
-                });
-            }
-            pending().await
-        };
-        tokio::select! {
-            () = take_answer => {}
-            changed = changes.changed() => changed?,
-            _ = connection.closed() => return Ok(()),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    loop {
-        let notice = changes.borrow_and_update().notice(&key);
-        send(connection, &notice).await?;
-        tokio::select! {
-            changed = changes.changed() => changed?,
-            _ = connection.closed() => return Ok(()),
-=======
     // A guest says hello again to vouch. Each one tells every guest anew, so they are read at a walk.
     let hear = async {
         while let Some(hello) = next_hello(connection).await?.filter(|it| room.borrow().is_open(it))
         {
             let _told_below = admit(hello);
             sleep(POST).await;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
         Ok(())
     };
     let tell = async {
         loop {
-            let notice = changes.borrow_and_update().notice(&key);
-            send(connection, &notice).await?;
-            changes.changed().await?;
+            let (notice, round) = {
+                let room = changes.borrow_and_update();
+                (room.notice(&key), room.round())
+            };
+            let stream = send(connection, &notice).await?;
+            let take_answer = async {
+                if stream.stopped().await.is_ok() {
+                    // No notice changes by it.
+                    room.send_if_modified(|room| {
+                        room.take_answer(door, round);
+                        false
+                    });
+                }
+                pending().await
+            };
+            tokio::select! {
+                () = take_answer => {}
+                changed = changes.changed() => changed?,
+            }
         }
     };
     tokio::select! { heard = hear => heard, told = tell => told }

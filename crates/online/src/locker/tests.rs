@@ -5,7 +5,7 @@ use super::*;
 fn a_guest_that_is_refused_waits_again_only_for_processes_that_had_no_card() {
     let race = tempfile::tempdir().unwrap();
     let [racer, in_the_lobby] = ["guest-1", "guest-2"].map(|it| race.path().join(it));
-    let _held = [&racer, &in_the_lobby].map(|it| lock_folder(it).unwrap().unwrap());
+    let _held = [&racer, &in_the_lobby].map(|it| lock(it).unwrap().unwrap());
     fs::create_dir(racer.join("heat-1")).unwrap();
     fs::write(racer.join("heat-1").join(CARD), "").unwrap();
     // Made beforehand, since a slow disk would not do it in time.

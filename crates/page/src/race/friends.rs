@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use skidline_lobby::{
-    Advice, Applicant, Company, Link, Lookout, Lot, Networks, Notice, Room, Visit,
+    Advice, Applicant, Company, Link, Lookout, Lot, Networks, Notice, Refusal, Room, Visit,
 };
 use skidline_sync::Life;
 use skidline_webrtc::{Endpoint, now};
+use skidline_window::Stage;
 use wasm_bindgen::JsError;
 
 use super::{Phase, Racer, Status};
@@ -48,20 +49,36 @@ impl Racer {
         let since = self.unanswered.take().map_or(now(), |(_, since)| since);
         *notice = match visit.as_deref_mut().map_or(Ok(own), Visit::poll) {
             Ok(notice) => notice,
-            Err(gone) if self.locker.card.is_none() && now() - since < WAIT_FOR_HOST => {
+            Err(gone) if now() - since < WAIT_FOR_HOST => {
                 self.unanswered = Some((gone, since));
                 None
             }
-            Err(gone) => return self.turn_back(gone),
+            Err(gone) => {
+                return self.turn_back(format!("There is no next race, since {gone}"), gone);
+            }
         };
         match (notice.clone(), lot.clone()) {
-            (Some(Notice::Refused(refusal)), _) => self.turn_back(refusal),
+            (Some(Notice::Refused(it @ Refusal::Started)), _) => {
+                self.turn_back("The next race has started without you".into(), it)
+            }
+            (Some(Notice::Refused(it)), _) => {
+                self.turn_back(format!("You are not in the next race: {it}"), it)
+            }
             (Some(Notice::Start(card)), lot) => {
                 let life = lot.life_for(&card);
                 self.redrawn = lot.warning();
                 self.race(card, life)
             }
-            _ => Ok(()),
+            _ => match (self.unanswered, &self.scene.stage) {
+                (Some((gone, _)), Stage::Lobby(_)) => {
+                    self.show_last_race(format!("There is no next race yet, since {gone}"))
+                }
+                (None, Stage::Over(_)) => {
+                    self.show_waiting();
+                    Ok(())
+                }
+                _ => Ok(()),
+            },
         }
     }
 
@@ -118,11 +135,14 @@ impl Racer {
 
     /// Goes from a rejoined race to the host's next one, if that is the [`Lookout`]'s advice.
     fn look_out(&mut self, link: &Link) -> Result<(), JsError> {
-        let (Some(mut doubt), Phase::Racing(player, _)) = (self.doubt.take(), &self.phase) else {
-            return Ok(());
+        let Some(mut doubt) = self.doubt.take() else { return Ok(()) };
+        let race = match &self.phase {
+            Phase::Racing(player, _) if player.has_left() => return Ok(()),
+            Phase::Racing(player, _) => player.view().status,
+            // It has the result from a rival, and never got back into the race.
+            _ => skidline_sync::Status::Lobby,
         };
-        match doubt.lookout.advise(now(), player.view().status, doubt.notice.as_ref()) {
-            _ if player.has_left() => return Ok(()),
+        match doubt.lookout.advise(now(), race, doubt.notice.as_ref()) {
             Advice::Wait => {}
             Advice::Ask => {
                 let mut visit =
@@ -145,7 +165,8 @@ impl Racer {
         match &mut self.room {
             Some(room) => room.reopen(me, &lot),
             None if is_host => {
-                self.room = Some(Room::new(link.secret, me, &lot, expected, seconds, None))
+                let introducer = Some(link.introducer.clone());
+                self.room = Some(Room::new(link.secret, me, &lot, expected, seconds, introducer))
             }
             None => visit = Some(self.visit(link, &lot)?),
         }
