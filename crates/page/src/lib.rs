@@ -4,10 +4,8 @@
 
 #![cfg(target_arch = "wasm32")]
 
-mod courier;
 mod locker;
 mod picture;
-mod queue;
 mod race;
 mod reel;
 mod replay;
