@@ -7,17 +7,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nativeGuests, nextEvening, oldTabs, secondLobby, seenAgain } from "./afterwards.mjs";
 import { setClocks, sleepers } from "./clocks.mjs";
 import { figures } from "./figures.mjs";
-<<<<<<< HEAD
-import { gapStays, lateProof, rivalsGone, stuckDatabase, stuckRejoin, tabsAlone, thumb } from "./keeping.mjs";
-import { links } from "./links.mjs";
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-import { gapStays, tabsAlone, thumb } from "./keeping.mjs";
-=======
 import { hiddenAddress } from "./hiding.mjs";
-import { gapStays, tabsAlone, thumb } from "./keeping.mjs";
+import { gapStays, lateProof, rivalsGone, stuckDatabase, stuckRejoin, tabsAlone, thumb } from "./keeping.mjs";
 import { league, leagueProof, leagueRecord } from "./league.mjs";
+import { links } from "./links.mjs";
 import { company, fitted, party, regulars } from "./party.mjs";
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 import { Record } from "./record.mjs";
 import { iceServers, lobby, twelve, upright, waysOn, wrongFile } from "./screens.mjs";
 import { leagueLinks, replays, sitDown, spectators } from "./watching.mjs";
@@ -620,7 +614,6 @@ const tests = {
   wrong_file: wrongFile,
   lobby,
   upright,
-<<<<<<< HEAD
   ...links,
   missed_result: missedResult,
   hidden_finish: hiddenFinish,
@@ -631,8 +624,6 @@ const tests = {
   next_evening: nextEvening,
   old_tabs: oldTabs,
   second_lobby: secondLobby,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
   party,
   regulars,
   company,
@@ -641,7 +632,6 @@ const tests = {
   league,
   league_proof: leagueProof,
   league_record: leagueRecord,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
   figures: () => figures(["ticket", "link", "link", "chromium", "chromium", "unpainted", "firefox"]),
   /** The same network with no browser: by WebRTC alone, and by iroh alone. */
