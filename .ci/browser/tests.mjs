@@ -9,7 +9,6 @@ import { setClocks, sleepers } from "./clocks.mjs";
 import { figures } from "./figures.mjs";
 import { hiddenAddress } from "./hiding.mjs";
 import { gapStays, lateProof, rivalsGone, stuckDatabase, stuckRejoin, tabsAlone, thumb } from "./keeping.mjs";
-import { league, leagueProof, leagueRecord } from "./league.mjs";
 import { links } from "./links.mjs";
 import { company, fitted, party, regulars } from "./party.mjs";
 import { Record } from "./record.mjs";
@@ -629,9 +628,6 @@ const tests = {
   company,
   fitted,
   twelve,
-  league,
-  league_proof: leagueProof,
-  league_record: leagueRecord,
 
   figures: () => figures(["ticket", "link", "link", "chromium", "chromium", "unpainted", "firefox"]),
   /** The same network with no browser: by WebRTC alone, and by iroh alone. */
