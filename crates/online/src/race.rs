@@ -155,7 +155,8 @@ fn run_unless(
         }
         started => started?,
     };
-    ways.reel = links.meeting(card).map(|it| Reel::open(card.clone(), it, key.clone(), data.clone()));
+    ways.reel =
+        links.meeting(card).map(|it| Reel::open(card.clone(), it, key.clone(), data.clone()));
     trace.iter().for_each(|trace| player.trace_to(trace.clone()));
     let mut feed = ways.feed.as_mut().map(|feed| feed.open(card, key, &roster));
     player.observe(move |node| {

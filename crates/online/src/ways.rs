@@ -92,7 +92,10 @@ impl Ways {
             webrtc.on_datagram(move || links.interrupt());
         }
         let webrtc = webrtc.map(|mesh| (mesh, by_webrtc));
-        Ok((Meshes { iroh, webrtc, held: None }, Survey { links, endpoint, hides: self.hides, roster }))
+        Ok((
+            Meshes { iroh, webrtc, held: None },
+            Survey { links, endpoint, hides: self.hides, roster },
+        ))
     }
 }
 

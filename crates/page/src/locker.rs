@@ -2,9 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use skidline_lobby::{Card, Link, Secret};
-use skidline_sync::{
-    Bytes, Life, MAX_SEATS, Roster, SecretKey, Setup,
-};
+use skidline_sync::{Bytes, Life, MAX_SEATS, Roster, SecretKey, Setup};
 use skidline_webrtc::{Meeting, random};
 use wasm_bindgen::prelude::*;
 

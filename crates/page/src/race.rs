@@ -18,7 +18,7 @@ use skidline_window::{Live, Scene, Stage, Verdict, Watched};
 use wasm_bindgen::prelude::*;
 use web_sys::HtmlCanvasElement;
 
-use crate::locker::{Locker};
+use crate::locker::Locker;
 use crate::picture::Picture;
 use friends::Doubt;
 
@@ -362,7 +362,9 @@ impl Racer {
         let mut status =
             Status { link, is_host, frame: self.scene.race.frame().0, ..Status::default() };
         match (&self.phase, &self.scene.stage) {
-            (Phase::Lobby { notice, .. }, Stage::Lobby(_)) => self.show_the_lobby(notice, &mut status),
+            (Phase::Lobby { notice, .. }, Stage::Lobby(_)) => {
+                self.show_the_lobby(notice, &mut status)
+            }
             (_, Stage::Over(verdict)) => {
                 status.names =
                     verdict.ranking.iter().map(|&it| self.scene.names[it].clone()).collect();
@@ -530,7 +532,11 @@ impl Racer {
             Some(result) => Verdict::of_result(&result, &self.locker.roster()?, &self.scene.names),
             None => Verdict {
                 ranking: Vec::new(),
-                summary: self.locker.summary.clone().unwrap_or("You have no result of this race".into()),
+                summary: self
+                    .locker
+                    .summary
+                    .clone()
+                    .unwrap_or("You have no result of this race".into()),
                 verified: false,
             },
         });
