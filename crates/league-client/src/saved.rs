@@ -54,7 +54,11 @@ impl Paper {
             RaceFile::Result => PaperKind::Result,
             RaceFile::Abandonment => PaperKind::Abandonment,
             RaceFile::Proof => PaperKind::Proof,
-            RaceFile::Replay | RaceFile::Rulings | RaceFile::Divergence => return None,
+            RaceFile::Replay
+            | RaceFile::Rulings
+            | RaceFile::Divergence
+            | RaceFile::Holdup
+            | RaceFile::Trace => return None,
         };
         Some(Paper { id: kind.id(&file)?, path, kind, file })
     }

@@ -1,3 +1,5 @@
+use skidline_lobby::Player;
+
 use super::*;
 
 /// It has waited for the first already. A second wait would keep every latecomer on a shared machine twice as long.
