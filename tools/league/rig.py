@@ -23,7 +23,7 @@ from audit.log import Log
 from nacl.signing import SigningKey, VerifyKey
 
 HERE = Path(__file__).resolve().parent
-PROTOCOL = 6
+PROTOCOL = 7
 ZERO = "00" * 32
 
 

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use skidline_net::{
     DataFolder, JoinError, Player, RosterFile, Threads, Udp, fresh_life, unless_stuck,
 };
-use skidline_sync::{Config, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup};
+use skidline_sync::{
+    Config, Finality, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup, SetupError,
+};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::saved::save_call_among_others;
@@ -125,6 +127,8 @@ impl BlockingClient {
 
 impl Called {
     /// Joins the race over plain UDP. `socket` is the one whose address was in the entry.
+    ///
+    /// It refuses [`Finality::Eager`], since no ranked race may replace more shown frames than its rollback allows.
     pub fn start<G: Game>(
         self,
         game: G,
@@ -132,6 +136,9 @@ impl Called {
         socket: UdpSocket,
         data: DataFolder,
     ) -> Result<Player<G>, JoinError> {
+        if config.finality == Finality::Eager {
+            return Err(SetupError::Config("a league's race can't have eager finality").into());
+        }
         let udp = Udp::new(socket, self.roster.routes(&BTreeMap::new()))?;
         self.save_call(&data);
         Player::start(game, self.into_setup(config), udp, data, Threads::Two)
@@ -148,7 +155,12 @@ impl Called {
     }
 
     /// For [`Player::start`] over any other transport. It has the life that the roster names, which is good once.
-    pub fn into_setup(self, config: Config) -> Setup {
+    ///
+    /// [`Finality::Eager`], which [`start`](Called::start) refuses, becomes [`Finality::Strict`].
+    pub fn into_setup(self, mut config: Config) -> Setup {
+        if config.finality == Finality::Eager {
+            config.finality = Finality::Strict;
+        }
         Setup { config, ..self.setup }
     }
 }

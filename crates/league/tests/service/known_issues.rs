@@ -6,7 +6,7 @@ use skidline_league::League;
 use skidline_league::trials::Notary;
 use skidline_league_client::{Client, Credentials, RaceState, http_client, unix_ms};
 use skidline_net::fresh_key;
-use skidline_protocol::wire::Ruling;
+use skidline_protocol::wire::{Ruling, Strike};
 use skidline_sync::{Frame, Outcome, Seats};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -49,7 +49,7 @@ async fn free_keys_cannot_have_the_league_keep_a_long_paper_for_good() {
     let field = Field::open("").await;
     let race = field.race().await;
     let mut notary = race.start();
-    (0..400).for_each(|_| notary.rule(Ruling::Strike { after: Frame(0), out: Seats::NONE }));
+    (0..400).for_each(|_| notary.rule(Ruling::Strike(Strike::bare(Frame(0), Seats::NONE))));
     field.result(&race, &notary.finish(order("01234567"))).await.unwrap();
     let path = format!("/v1/races/{}/result", race.id());
     let kept = field.copies[0].get::<serde_json::Value>(&path).await.unwrap().to_string().len();

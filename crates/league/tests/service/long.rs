@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use skidline_league::trials::Notary;
 use skidline_league_client::{RaceState, http_client};
-use skidline_protocol::wire::Ruling;
+use skidline_protocol::wire::{Ruling, Strike};
 use skidline_sync::{Frame, Seats};
 use tokio::task::JoinSet;
 
@@ -13,7 +13,7 @@ use crate::field::*;
 /// Its papers have about 400 kB.
 fn long(race: &Race) -> Notary {
     let mut notary = race.start();
-    (0..700).for_each(|_| notary.rule(Ruling::Strike { after: Frame(0), out: Seats::NONE }));
+    (0..700).for_each(|_| notary.rule(Ruling::Strike(Strike::bare(Frame(0), Seats::NONE))));
     notary
 }
 

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use skidline_league::trials::Notary;
 use skidline_league_client::{KeptPaper, PaperKind, RaceState};
 use skidline_net::fresh_life;
-use skidline_protocol::wire::{Decision, JoinRequest, Ruling, Tally};
+use skidline_protocol::wire::{Decision, JoinRequest, Ruling, Strike, Tally};
 use skidline_sync::{Change, Frame, Hash, Outcome, RaceResult, Seat, Seats, Why};
 
 use crate::counting::all_leave_but;
@@ -400,7 +400,7 @@ async fn each_log_of_one_result_is_kept() {
     let field = Field::open("").await;
     let race = field.race().await;
     let mut other = race.start();
-    other.rule(Ruling::Strike { after: Frame(77), out: Seats::NONE });
+    other.rule(Ruling::Strike(Strike::bare(Frame(77), Seats::NONE)));
     let [first, second] = [race.start(), other].map(|it| it.finish(order("01234567")));
     assert_eq!(first.statement, second.statement);
     for result in [&first, &second, &second, &first] {
