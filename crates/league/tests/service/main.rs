@@ -6,6 +6,7 @@ mod abandoned;
 mod cheating_teams;
 mod counting;
 mod field;
+mod finality;
 mod handing_in;
 mod keeping;
 mod known_issues;

@@ -163,7 +163,8 @@ async fn move_in(file: &Path, database: Option<&str>) -> Vec<String> {
             let sql = AssertSqlSafe(fs::read_to_string(path).unwrap()).into_sql_str();
             Migration::new(version, name.into(), MigrationType::Simple, sql, false)
         };
-        let names = ["league", "holds", "fairness", "pairs", "finding", "folios"];
+        let names =
+            ["league", "holds", "fairness", "pairs", "finding", "folios", "lives", "abandoned"];
         let released = (1..).zip(names).take(migrations).map(migration).collect();
         Migrator::with_migrations(released).run(&to).await.unwrap();
         sqlx::raw_sql(AssertSqlSafe(inserts)).execute(&to).await.unwrap();
@@ -224,19 +225,32 @@ async fn a_database_of_protocol_4_is_migrated_whole_and_goes_on() {
 
 #[tokio::test]
 async fn a_database_of_protocol_5_is_migrated_whole_and_its_papers_move_nobody_again() {
-    let (saved, folder) = (fixture("../saved-by-5b4cea25"), tempfile::tempdir().unwrap());
+    let field = open_whole("../saved-by-5b4cea25", "player").await;
+    // No request has come, so the last note is still that of the old copy.
+    assert_eq!(field.count("SELECT id FROM league WHERE down_until >= up_at").await, 1);
+    only_the_open_race_moves_anybody(field).await;
+}
+
+#[tokio::test]
+async fn a_database_of_protocol_6_opens_whole_and_its_papers_move_nobody_again() {
+    only_the_open_race_moves_anybody(open_whole("../saved-by-054b4d11/sqlite", "ada").await).await;
+}
+
+async fn open_whole(saved: &str, player: &str) -> Field {
+    let (saved, folder) = (fixture(saved), tempfile::tempdir().unwrap());
     copy_folder(&saved.join("league"), folder.path());
-    copy_folder(&saved.join("player"), &folder.path().join("player"));
+    copy_folder(&saved.join(player), &folder.path().join("player"));
     let database = fresh_database().await;
     let finds = move_in(&folder.path().join("league.sqlite"), database.as_deref()).await;
     let field = Field::open_in(folder, database, "--seats 2").await;
     assert!(finds.len() >= 30);
-    // No request has come, so the last note is still that of the old copy.
-    assert_eq!(field.count("SELECT id FROM league WHERE down_until >= up_at").await, 1);
     for find in &finds {
         assert_eq!(field.count(find).await, 1, "{find}");
     }
+    field
+}
 
+async fn only_the_open_race_moves_anybody(field: Field) {
     let (copy, data) = (&field.copies[0], field.settings.data.join("player"));
     let key = read_key(&data.join("player.key")).unwrap();
     let races = fs::read_dir(data.join(format!("league-{:?}", copy.league()))).unwrap();

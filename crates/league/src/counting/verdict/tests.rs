@@ -161,6 +161,26 @@ fn papers_of_version_4_are_read_by_its_own_rules() {
     }
 }
 
+#[test]
+fn papers_of_version_6_are_rated_as_they_rank() {
+    let saved = |race, file| fixture(&format!("../saved-by-054b4d11/{race}/{file}"));
+    let roster = |race| serde_json::from_str(&saved(race, "roster.json")).unwrap();
+    for (race, places) in [
+        ("strike", &[6, 4, 8, 2, 1, 5, 7, 3][..]),
+        ("removal", &[1, 5, 3, 2, 4]),
+        ("void", &[1, 2, 4, 3]),
+    ] {
+        let result = RaceResult::from_json(&saved(race, "data/result.json")).unwrap();
+        let Gist::Result(_, fates) = of_result(&result, &roster(race)).unwrap().gist else {
+            panic!()
+        };
+        assert_eq!(Vec::from_iter(fates.iter().filter_map(|it| it.place)), places, "{race}");
+    }
+    let proof = LateProof::from_json(&saved("late-proof", "proof.json")).unwrap();
+    let cheaters = of_proof(&proof, &roster("late-proof")).unwrap().gist.cheaters();
+    assert_eq!(Vec::from_iter(cheaters.iter().map(Seat::index)), [7]);
+}
+
 /// Each side is the seats whose records are alike, their certificate's frame, and the last inputs that they show, with the terms.
 /// They are as the release of version 4 saved them.
 #[test]
