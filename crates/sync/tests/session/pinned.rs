@@ -74,6 +74,7 @@ fn rulings(request: Signed<JoinRequest>) -> Vec<Ruling> {
         },
         Ruling::End(Outcome::Finished { frame, hash, ranking }, tally.clone()),
         Ruling::End(Outcome::Void { cheater: seat(4) }, tally),
+        Ruling::BareStrike { after: frame, out: seat(6).into() },
     ]
 }
 
@@ -154,6 +155,7 @@ fn parts(context: &mut SigningContext) -> Vec<Part> {
         Message::Proof(Proof::Inputs(claim.clone(), claim.clone())),
         Message::Endorsement(seat(2), signature),
         Message::Presence(signed(context, presence)),
+        Message::Countersign(signed(context, Countersign { frame, state: Bytes([6; _]) })),
     ];
     let ballots = rulings.into_iter().map(Ballot::Precommit).chain([Ballot::GiveUp]);
     messages.extend(ballots.map(|ballot| Message::Vote(signed(context, vote(ballot)))));
@@ -184,10 +186,9 @@ fn parts(context: &mut SigningContext) -> Vec<Part> {
         Part::Sequel(Sequel::new(claim.clone(), 5, &claim.cell(frame - 5).unwrap())),
     ];
     use Redundancy::*;
-    let needs = [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave].into_iter().cycle();
-    parts.extend(
-        needs.zip([Sparse, Light, Plain, Sometimes]).map(|it| Part::Report(report(it.0, it.1))),
-    );
+    let needs = [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave, Need::Game];
+    let redundancies = [Sparse, Light, Plain, Sometimes].into_iter().cycle();
+    parts.extend(needs.into_iter().zip(redundancies).map(|it| Part::Report(report(it.0, it.1))));
     parts.extend(messages.into_iter().map(|it| Part::Gossip(it.into())));
     parts
 }
@@ -248,7 +249,7 @@ fn nothing_that_is_sent_or_signed_changes_within_a_version() {
     pinned.lines().zip(now.lines()).for_each(|(then, now)| assert_eq!(then, now, "{advice}"));
     assert_eq!(pinned.len(), now.len(), "{advice}");
     // Nor is there a new kind of part, message or ruling.
-    for tags in [&[18][..], &[4, 10], &[4, 4, 0, 0, 0, 0, 6]] {
+    for tags in [&[18][..], &[4, 11], &[4, 4, 0, 0, 0, 0, 7]] {
         assert!(Part::unpack(&[tags, &[0; 1000]].concat()).is_none(), "{advice}");
     }
 }

@@ -29,7 +29,7 @@ fn naming(protocol: Option<u32>, roster: &Value) -> Roster {
 }
 
 /// Results and records, each with its version.
-const OLD_FILES: [(u32, &str, &str); 16] = [
+const OLD_FILES: [(u32, &str, &str); 22] = [
     (3, "protocol-3/clean", "data/result.json"),
     (3, "protocol-3/restart", "data/result.json"),
     (3, "protocol-3/removed", "data/result.json"),
@@ -46,6 +46,12 @@ const OLD_FILES: [(u32, &str, &str); 16] = [
     (5, "saved-by-5b4cea25/removal", "data/result.json"),
     (5, "saved-by-5b4cea25/void", "data/result.json"),
     (5, "saved-by-5b4cea25/abandoned", "data/abandonment.json"),
+    (6, "saved-by-054b4d11/four", "data/result.json"),
+    (6, "saved-by-054b4d11/strike", "data/result.json"),
+    (6, "saved-by-054b4d11/wifi", "data/result.json"),
+    (6, "saved-by-054b4d11/removal", "data/result.json"),
+    (6, "saved-by-054b4d11/void", "data/result.json"),
+    (6, "saved-by-054b4d11/abandoned", "data/abandonment.json"),
 ];
 
 fn verifies(text: &str, roster: &Roster) -> bool {
@@ -94,7 +100,7 @@ fn an_old_file_verifies_and_is_written_again_as_it_was() {
 /// So the old reader does check every signature and every signed field.
 #[test]
 fn no_digit_of_an_old_file_can_be_changed() {
-    for (_, race, file) in [1, 2, 4, 5, 6, 7, 11, 14, 15].map(|it| OLD_FILES[it]) {
+    for (_, race, file) in [1, 2, 4, 5, 6, 7, 11, 14, 15, 17, 21].map(|it| OLD_FILES[it]) {
         let (text, roster) = old(race, file);
         let roster = naming(None, &roster);
         let mut digits = text.match_indices(|it: char| it.is_ascii_digit()).peekable();
@@ -136,9 +142,8 @@ fn no_start_begins_a_log_of_an_earlier_version() {
     let (text, of_4) = old("protocol-4/clean", "data/result.json");
     let fourth = (4, serde_json::from_str::<Value>(&text).unwrap(), of_4);
     let ours = (PROTOCOL_VERSION, ours, roster);
-    for ((version, file, roster), instead) in
-        [(&ours, ""), (&ours, r#""protocol":4,"#), (&ours, r#""protocol":5,"#), (&fourth, "")]
-    {
+    let earlier = ["", r#""protocol":4,"#, r#""protocol":5,"#, r#""protocol":6,"#];
+    for ((version, file, roster), instead) in earlier.map(|it| (&ours, it)).into_iter().chain([(&fourth, "")]) {
         let text = restated(file.clone(), &format!(r#""protocol":{version},"#), instead);
         let result = RaceResult::from_json(&text).unwrap();
         assert!(result.protocol() < *version);
@@ -147,14 +152,17 @@ fn no_start_begins_a_log_of_an_earlier_version() {
 }
 
 #[test]
-fn a_late_proof_of_version_5_convicts_only_as_that() {
-    let (text, roster) = old("saved-by-5b4cea25/late-proof", "proof.json");
-    let proof = LateProof::from_json(&text).unwrap();
-    assert_eq!((proof.protocol(), proof.to_json()), (5, text.clone()));
-    assert_eq!(proof.verify(&naming(Some(5), &roster)).unwrap().len(), 1);
-    assert!(proof.verify(&naming(Some(PROTOCOL_VERSION), &roster)).is_err());
-    let renamed = text.replace(r#""protocol":5"#, &format!(r#""protocol":{PROTOCOL_VERSION}"#));
-    assert!(LateProof::from_json(&renamed).unwrap().verify(&naming(None, &roster)).is_err());
+fn a_late_proof_of_an_earlier_version_convicts_only_as_that() {
+    for (version, release) in [(5, "5b4cea25"), (6, "054b4d11")] {
+        let (text, roster) = old(&format!("saved-by-{release}/late-proof"), "proof.json");
+        let proof = LateProof::from_json(&text).unwrap();
+        assert_eq!((proof.protocol(), proof.to_json()), (version, text.clone()));
+        assert_eq!(proof.verify(&naming(Some(version), &roster)).unwrap().len(), 1);
+        assert!(proof.verify(&naming(Some(PROTOCOL_VERSION), &roster)).is_err());
+        let [said, instead] = [version, PROTOCOL_VERSION].map(|it| format!(r#""protocol":{it}"#));
+        let renamed = LateProof::from_json(&text.replace(&said, &instead)).unwrap();
+        assert!(renamed.verify(&naming(None, &roster)).is_err());
+    }
 }
 
 #[test]
@@ -282,8 +290,10 @@ fn and_so_is_a_peer_of_version_4() {
 
 /// Its datagram with a long header is the last but four.
 #[test]
-fn and_so_is_a_peer_of_version_5() {
-    assert_is_greeted(fixture("protocol-5/wire.txt").lines().nth_back(4).unwrap());
+fn and_so_is_a_peer_of_version_5_or_6() {
+    for version in [5, 6] {
+        assert_is_greeted(fixture(&format!("protocol-{version}/wire.txt")).lines().nth_back(4).unwrap());
+    }
 }
 
 fn assert_is_greeted(datagram: &str) {
