@@ -123,8 +123,12 @@ impl<G: Game> Timeline<G> {
         self.effects.news()
     }
 
-    /// The last rollback, once its frames have been simulated again.
+    /// The last rollback, once its frames have been simulated again. One behind a still [picture](Self::picture) changed nothing that was drawn.
     pub fn correction(&self) -> Option<Correction<'_, G::State>> {
+        self.redone().filter(|it| self.still.as_ref().is_none_or(|still| still.0 <= it.frame))
+    }
+
+    fn redone(&self) -> Option<Correction<'_, G::State>> {
         let Undone { frame, was, is } = self.undone.as_ref()?;
         let guessed = self.guesses.iter().map(|(_, state)| state);
         let mut kept = [&self.previous, &self.state].into_iter().chain(guessed);
@@ -135,7 +139,7 @@ impl<G: Game> Timeline<G> {
     /// Forgets what the last view has told.
     pub fn begin_tick(&mut self) {
         self.effects.handle_tick();
-        if self.correction().is_some() {
+        if self.redone().is_some() {
             self.spare.extend(self.undone.take().map(|it| it.was));
         }
     }

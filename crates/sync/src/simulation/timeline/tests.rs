@@ -155,3 +155,17 @@ fn a_correction_has_the_last_shown_frame_twice_and_is_told_once() {
         assert!(timeline.correction().is_none());
     }
 }
+
+#[test]
+fn a_rollback_behind_a_still_picture_is_no_correction() {
+    let timeline = &mut Timeline::new([0; 2], 1, 8);
+    tick(timeline, "111111", 5);
+    timeline.load(&Horn, Frame::START, [0; 2]);
+    tick(timeline, "111", 1);
+    tick(timeline, "1151", 1);
+    assert_eq!((timeline.picture().0, timeline.picture().1[0]), (Frame(5), 6));
+    assert!(timeline.correction().is_none());
+    tick(timeline, "1151111", 3);
+    tick(timeline, "1151112", 3);
+    assert_eq!(timeline.correction().map(|it| it.frame), Some(Frame(6)));
+}
