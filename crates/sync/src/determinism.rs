@@ -94,7 +94,8 @@ fn guess_wrongly<G: Game>(
 #[derive(PartialEq)]
 struct Look {
     saved: Vec<u8>,
-    effects: Vec<u8>,
+    /// Those for [`Game::settled`], and those for the view.
+    effects: (Vec<u8>, Vec<u64>),
     ranking: Option<Vec<Seat>>,
     finished: Vec<Option<Frame>>,
     standings: Vec<Seat>,
@@ -107,8 +108,9 @@ impl Look {
         let finished = seats.iter().map(|seat| game.finished_at(state, seat)).collect();
         let (ranking, standings) = (game.ranking(state), game.standings(state));
         let details = ranking.is_some().then(|| game.details(state));
-        let mut effects = Vec::new();
-        game.save_effects(state, &mut effects);
+        let mut effects = (Vec::new(), Vec::new());
+        game.save_effects(state, &mut effects.0);
+        game.effects(state, &mut effects.1);
         Look { saved: saved(game, state), effects, ranking, finished, standings, details }
     }
 

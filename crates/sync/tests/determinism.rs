@@ -18,6 +18,7 @@ enum Mistake {
     SharedBetweenCopies,
     UnsavedField,
     UnsavedWinner,
+    UnsavedCauseOfAnEffect,
     RefusesOwnSave,
 }
 
@@ -70,6 +71,12 @@ impl Game for Sum {
         (!refuses).then(|| State { frames: bytes[0], sum: bytes[1], ..State::default() })
     }
 
+    fn effects(&self, state: &State, effects: &mut Vec<u64>) {
+        let is_due =
+            self.mistake == Mistake::UnsavedCauseOfAnEffect && STRIKES < Frame(state.frames.into());
+        effects.extend(is_due.then_some(u64::from(state.unsaved)));
+    }
+
     fn ranking(&self, state: &State) -> Option<Vec<Seat>> {
         let upset = self.mistake == Mistake::UnsavedWinner && state.unsaved > 1;
         let order = if upset { [1, 0] } else { [0, 1] };
@@ -98,6 +105,7 @@ fn each_mistake_is_found_at_its_first_frame() {
         (Mistake::SharedBetweenCopies, STRIKES, Detour::Rollback),
         (Mistake::UnsavedField, STRIKES, Detour::Reload),
         (Mistake::UnsavedWinner, LAST, Detour::Reload),
+        (Mistake::UnsavedCauseOfAnEffect, STRIKES, Detour::Reload),
         (Mistake::RefusesOwnSave, STRIKES, Detour::Reload),
     ] {
         let found = check(mistake, 1000).unwrap_err();
