@@ -11,7 +11,7 @@ use crate::table::Table;
 fn capture(input: u64) -> BTreeMap<Time, Vec<u8>> {
     let (mut table, mut captured) = (Table::new(2, &Config::default()), BTreeMap::new());
     table.peers[1].holding = Some(0);
-    for moment in 0..203 {
+    for moment in 0..210 {
         table.peers[0].holding = Some(if moment < 200 { 0 } else { input });
         table.run_for(SECOND / 100);
         let its = table.in_flight.iter().filter(|it| it.1 == table.seat(1));

@@ -136,7 +136,7 @@ fn one_of_them_races_on_if_the_successor_is_back_just_as_the_first_asks() {
 #[test]
 #[should_panic(expected = "known issue W19")]
 fn the_seat_then_races_again_within_five_seconds() {
-    for stall in (4900..5500).step_by(20) {
+    for stall in (4400..6400).step_by(20) {
         let mut rivals = Rivals::after(1500, false);
         rivals.delay_ms = 120;
         rivals.run(&[FIRST], stall).run(&[FIRST, SECOND], 5000);
