@@ -143,7 +143,9 @@ fn no_start_begins_a_log_of_an_earlier_version() {
     let fourth = (4, serde_json::from_str::<Value>(&text).unwrap(), of_4);
     let ours = (PROTOCOL_VERSION, ours, roster);
     let earlier = ["", r#""protocol":4,"#, r#""protocol":5,"#, r#""protocol":6,"#];
-    for ((version, file, roster), instead) in earlier.map(|it| (&ours, it)).into_iter().chain([(&fourth, "")]) {
+    for ((version, file, roster), instead) in
+        earlier.map(|it| (&ours, it)).into_iter().chain([(&fourth, "")])
+    {
         let text = restated(file.clone(), &format!(r#""protocol":{version},"#), instead);
         let result = RaceResult::from_json(&text).unwrap();
         assert!(result.protocol() < *version);
@@ -292,7 +294,9 @@ fn and_so_is_a_peer_of_version_4() {
 #[test]
 fn and_so_is_a_peer_of_version_5_or_6() {
     for version in [5, 6] {
-        assert_is_greeted(fixture(&format!("protocol-{version}/wire.txt")).lines().nth_back(4).unwrap());
+        assert_is_greeted(
+            fixture(&format!("protocol-{version}/wire.txt")).lines().nth_back(4).unwrap(),
+        );
     }
 }
 

@@ -114,7 +114,7 @@ fn the_last_member_cannot_move_those_who_have_gone() {
 #[test]
 fn the_signed_text_is_compact_json_with_its_keys_in_order() {
     let rulings = [remove(7, 9), void(1)];
-    let text = r#"{"charged":[0,0,0,0,0,0,0,0],"cheater":1,"lives":[LIVES],"outcome":"void","protocol":6,"race":"field","removed":[7]}"#;
+    let text = r#"{"charged":[0,0,0,0,0,0,0,0],"cheater":1,"lives":[LIVES],"outcome":"void","protocol":7,"race":"field","removed":[7]}"#;
     let lives = Vec::from_iter(Seats::USUAL.iter().map(|seat| format!("\"{}\"", life(seat))));
     let text = text.replace("LIVES", &lives.join(","));
     assert_eq!(result(&rulings, None, "").statement, text);
