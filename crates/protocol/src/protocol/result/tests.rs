@@ -289,6 +289,29 @@ fn the_ranking_keeps_a_finishers_place_whatever_the_game_says() {
 }
 
 #[test]
+fn a_kart_that_crosses_the_line_in_a_return_with_no_input_has_no_place() {
+    use crate::protocol::mark::{Cell, Terms};
+    use crate::protocol::roll::{Amendment, Rules};
+    let has_a_place = |protocol| {
+        let rules = Rules { protocol, ..Rules::new(120, 10_000) };
+        let (mut roll, mut made) = (Roll::new(Seats::USUAL, Seats::USUAL).under(rules), Vec::new());
+        while roll.frame() < Frame(25) {
+            if roll.frame() == Frame(9) {
+                roll.amend(Amendment::Strike(seats("0567")), &mut made);
+                roll.amend(Amendment::Resume(Terms::from(vec![(seat(0), 0)])), &mut made);
+            }
+            let counts = |it| it != seat(0) || roll.frame() < Frame(9);
+            let cells =
+                PerSeat::from_fn(|it| roll.term(it).filter(|_| counts(it)).map(|_| Cell::BLANK));
+            roll.step(&cells, rules, &mut made);
+        }
+        let crossed = PerSeat::from_fn(|it| (it == seat(0)).then_some(Frame(15)));
+        finisher(&crossed, (seat(0), Frame(26)), &roll, &made).is_some()
+    };
+    assert_eq!([6, 7].map(has_a_place), [true, false]);
+}
+
+#[test]
 fn a_quitter_that_is_resumed_is_last_whenever_its_first_input_counts() {
     use crate::protocol::mark::{Cell, Mark, Stance, Terms};
     use crate::protocol::roll::{Amendment, Rules};

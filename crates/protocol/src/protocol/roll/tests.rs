@@ -475,3 +475,32 @@ fn no_minority_that_leaves_removes_anybody_with_its_last_marks() {
     }
     assert_eq!(removed, []);
 }
+
+#[test]
+fn a_seat_that_is_back_is_driven_only_from_an_input_of_its_player() {
+    for (mut race, out) in [(Race::of("0123456"), FIRST_FRAME), (Race::full(), Frame(1))] {
+        race.roll.amend(Amendment::Strike(seats("7")), &mut race.decisions);
+        let said =
+            |race: &Race| (race.roll.undriven_since(seat(7)), race.roll.forfeits_from(seat(7)));
+        assert_eq!(said(race.run(5)), (Some(out), Some(out)));
+        race.say("0123456", ready(7, 0)).drop("7", 10);
+        assert!(race.roll.played().contains(seat(7)));
+        assert_eq!(said(&race), (Some(out), Some(out)));
+        let mut leaver = Race { roll: race.roll.clone(), decisions: Vec::new(), ..race };
+        assert_eq!(said(leaver.say("7", stance(Stance::Leaving)).run(2)), (Some(out), None));
+        assert_eq!(said(race.run(1)), (None, None));
+    }
+}
+
+#[test]
+fn up_to_version_6_a_return_needs_no_input_and_no_juror_is_left_out_or_outvoted() {
+    let said = |protocol| {
+        let roll = Roll::new(Seats::USUAL, seats("0123456")).under(Rules { protocol, ..RULES });
+        let mut race = Race { roll, ..Race::full() };
+        race.say("0123456", ready(7, 0)).say("1", |it| it.extra_delay = 1).drop("7", 10);
+        let roll = race.roll;
+        (roll.forfeits_from(seat(7)), roll.jury(seat(7)), roll.outvoted(seat(7)))
+    };
+    assert_eq!(said(6), (None, seats("0123456"), 0));
+    assert_eq!(said(7), (Some(FIRST_FRAME), seats("023456"), 1));
+}
