@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bevy_app::{App, Update};
 use bevy_ecs::prelude::*;
 use skidline_bevy::*;
-use skidline_net::{DataFolder, Threads, fresh_key};
+use skidline_net::{DataFolder, Launch, Threads, fresh_key};
 use skidline_party::{Event, Options, OverUdp, Party};
 
 /// The seed decides who wins.
@@ -76,8 +76,9 @@ fn app(mut party: Party) -> App {
 
 fn cup(players: u32) {
     let udp = || OverUdp::new(UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
-    let host = Party::host(fresh_key(), Options::default(), udp()).unwrap();
-    let join = |_| Party::join(fresh_key(), &host.invitation(), Options::default(), udp()).unwrap();
+    let launch = || Launch::begin(fresh_key(), b"party").unwrap();
+    let host = Party::host(launch(), Options::default(), udp()).unwrap();
+    let join = |_| Party::join(launch(), &host.invitation(), Options::default(), udp()).unwrap();
     let mut apps = Vec::from_iter((1..players).map(join).map(app));
     apps.insert(0, app(host));
     let began = Instant::now();

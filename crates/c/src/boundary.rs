@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char};
 use std::fmt::Display;
+use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
@@ -27,7 +28,7 @@ pub enum Code {
     Broken,
     /// The roster names another build of the game or version of the protocol, or the program was built for another release of this library. Show the error.
     OtherBuild,
-    /// Another process on this machine is racing in this seat. Nothing has been sent. Show the error.
+    /// Another process on this machine is racing in this seat, or has this key in a party. Nothing has been sent. Show the error.
     SeatTaken,
     /// The party can't do that just now, and is as it was: this player is not the host, there is no race, or too much is unsent.
     NotNow,
@@ -117,6 +118,11 @@ pub unsafe fn optional_text<'a>(
 
 pub unsafe fn path<'a>(pointer: *const c_char, name: &str) -> Result<&'a Path, Failure> {
     unsafe { text(pointer, name) }.map(Path::new)
+}
+
+pub unsafe fn address(pointer: *const c_char, name: &str) -> Result<SocketAddr, Failure> {
+    let address = unsafe { text(pointer, name) }?.parse();
+    address.map_err(|_| Code::BadArgument.of(format_args!("{name} is not IP:PORT")))
 }
 
 /// As much of the text as leaves room for a zero, padded with zeros.

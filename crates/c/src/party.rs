@@ -3,22 +3,23 @@
 mod view;
 
 use std::ffi::c_char;
-use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::PemObject;
-use skidline_net::{Threads, read_key};
+use skidline_net::{Launch, Threads, read_key};
 use skidline_party::{
     self as party, Contact, Error, Invitation, OverTransport, OverUdp, OverWebRtc, To,
 };
-use skidline_sync::{self as sync, SecretKey};
+use skidline_sync as sync;
 use skidline_webrtc::{Endpoint, Meeting, random};
 
-use crate::boundary::{Code, Failure, fill, guard, optional_text, path, read, text, usable};
+use crate::boundary::{
+    Code, Failure, address, fill, guard, optional_text, path, read, text, usable,
+};
 use crate::game::Game;
 use crate::handles::{self, Peer, Table};
-use crate::peer::data_folder;
+use crate::peer::{cant_listen, data_folder};
 use crate::race::Config;
 use crate::result::{copy_out, result};
 use crate::transport::{Polled, Transport};
@@ -97,7 +98,7 @@ impl From<Error> for Failure {
 }
 
 impl PartyOptions {
-    unsafe fn read(&self) -> Result<(SecretKey, party::Options), Failure> {
+    unsafe fn launch(&self) -> Result<(Launch, party::Options), Failure> {
         let key = read_key(unsafe { path(self.key_path, "key_path") }?);
         let optional = |it, name| unsafe { optional_text(it, name) }.map(Option::unwrap_or_default);
         if self.introducer.is_null() && self.hide_address {
@@ -124,11 +125,12 @@ impl PartyOptions {
         if self.cup_races > 0 {
             options.cup_races = self.cup_races;
         }
-        Ok((key.map_err(|it| Code::Io.of(it))?, options))
+        let launch = Launch::begin(key.map_err(|it| Code::Io.of(it))?, b"party");
+        Ok((launch.map_err(|it| Code::SeatTaken.of(it))?, options))
     }
 
     /// The members meet in a room that has the party's name.
-    unsafe fn ice(&self, key: &SecretKey, invitation: &Invitation) -> Result<OverWebRtc, Failure> {
+    unsafe fn ice(&self, launch: &Launch, invitation: &Invitation) -> Result<OverWebRtc, Failure> {
         let introducer = unsafe { text(self.introducer, "introducer") }?;
         if !["http://", "https://"].iter().any(|it| introducer.starts_with(it)) {
             return Err(Code::BadArgument.of("introducer is not like https://races.example"));
@@ -141,24 +143,22 @@ impl PartyOptions {
             certificate: root.map(|it| it.to_vec()),
             ..Meeting::new(introducer, invitation.name())
         };
-        Ok(OverWebRtc::new(&Endpoint::open(key.clone(), &meeting).map_err(|it| Code::Io.of(it))?))
+        Ok(OverWebRtc::new(
+            &Endpoint::open(launch.key().clone(), &meeting).map_err(|it| Code::Io.of(it))?,
+        ))
     }
 
-    unsafe fn udp(&self) -> Result<OverUdp, Failure> {
+    unsafe fn udp(&self, launch: &Launch) -> Result<OverUdp, Failure> {
         let listen = unsafe { address(self.listen, "listen") }?;
-        let udp = UdpSocket::bind(listen)
+        let udp = launch
+            .bind(listen)
             .and_then(OverUdp::new)
-            .map_err(|error| Code::Io.of(format_args!("can't listen on {listen}: {error}")))?;
+            .map_err(|error| Code::Io.of(cant_listen(listen, error)))?;
         match self.reached_at.is_null() {
             true => Ok(udp),
             false => Ok(udp.reached_at(unsafe { address(self.reached_at, "reached_at") }?)),
         }
     }
-}
-
-unsafe fn address(pointer: *const c_char, name: &str) -> Result<SocketAddr, Failure> {
-    let address = unsafe { text(pointer, name) }?.parse();
-    address.map_err(|_| Code::BadArgument.of(format_args!("{name} is not IP:PORT")))
 }
 
 unsafe fn nth_key(keys: *const *const c_char, at: usize) -> Result<sync::PublicKey, Failure> {
@@ -187,6 +187,8 @@ fn tell(party: Party, call: impl FnOnce(&mut party::Party)) -> Code {
 }
 
 /// Founds a party, which anyone with its invitation may join. It can race at once, alone.
+///
+/// A key is in one party on a machine at a time. If it is in another, this waits up to 3 s to see whether that runs, and then gives SEAT_TAKEN.
 #[unsafe(export_name = "skidline_party_host_v3")]
 pub unsafe extern "C" fn skidline_party_host(
     options: *const PartyOptions,
@@ -197,14 +199,15 @@ pub unsafe extern "C" fn skidline_party_host(
         if !given.transport.is_null() {
             return Err(Code::BadArgument.of("a transport needs a closed party, which all join"));
         }
-        let (secret, options) = unsafe { given.read() }?;
-        let key = secret.public();
+        let (launch, options) = unsafe { given.launch() }?;
+        let key = launch.key().public();
         let party = if given.introducer.is_null() {
-            party::Party::host(secret, options, unsafe { given.udp() }?)
+            let udp = unsafe { given.udp(&launch) }?;
+            party::Party::host(launch, options, udp)
         } else {
             let invitation = Invitation::open(random().0, Contact { key, address: Vec::new() });
-            let ice = unsafe { given.ice(&secret, &invitation) }?;
-            party::Party::found(secret, invitation, options, ice)
+            let ice = unsafe { given.ice(&launch, &invitation) }?;
+            party::Party::found(launch, invitation, options, ice)
         };
         Ok(PARTIES.insert(Membership { party: party?, key, trace: given.trace }))
     };
@@ -221,16 +224,17 @@ pub unsafe extern "C" fn skidline_party_join(
     let join = || {
         let given = unsafe { read(options, "options") }?;
         let invitation: Invitation = unsafe { text(invitation, "invitation") }?.parse()?;
-        let (secret, options) = unsafe { given.read() }?;
-        let key = secret.public();
+        let (launch, options) = unsafe { given.launch() }?;
+        let key = launch.key().public();
         let party = if !given.introducer.is_null() {
-            let ice = unsafe { given.ice(&secret, &invitation) }?;
-            party::Party::join(secret, &invitation, options, ice)
+            let ice = unsafe { given.ice(&launch, &invitation) }?;
+            party::Party::join(launch, &invitation, options, ice)
         } else if given.transport.is_null() {
-            party::Party::join(secret, &invitation, options, unsafe { given.udp() }?)
+            let udp = unsafe { given.udp(&launch) }?;
+            party::Party::join(launch, &invitation, options, udp)
         } else {
             let own = OverTransport::new(unsafe { Polled::checked(given.transport) }?, &invitation);
-            party::Party::join(secret, &invitation, options, own)
+            party::Party::join(launch, &invitation, options, own)
         };
         Ok(PARTIES.insert(Membership { party: party?, key, trace: given.trace }))
     };
