@@ -89,7 +89,7 @@ typedef enum {
   SKIDLINE_CODE_BROKEN,
   // The roster names another build of the game or version of the protocol, or the program was built for another release of this library. Show the error.
   SKIDLINE_CODE_OTHER_BUILD,
-  // Another process on this machine is racing in this seat. Nothing has been sent. Show the error.
+  // Another process on this machine is racing in this seat, or has this key in a party. Nothing has been sent. Show the error.
   SKIDLINE_CODE_SEAT_TAKEN,
   // The party can't do that just now, and is as it was: this player is not the host, there is no race, or too much is unsent.
   SKIDLINE_CODE_NOT_NOW,
@@ -684,7 +684,10 @@ SkidlineCode skidline_leavers_wait(void);
 SkidlineCode skidline_draw_life(SkidlineLife *out);
 
 // Founds a party, which anyone with its invitation may join. It can race at once, alone.
-SkidlineCode skidline_party_host_v3(const SkidlinePartyOptions *options, SkidlineParty *out);
+//
+// A key is in one party on a machine at a time. If it is in another, this waits up to 3 s to see whether that runs, and then gives SEAT_TAKEN.
+SkidlineCode skidline_party_host_v3(const SkidlinePartyOptions *options,
+                                    SkidlineParty *out);
 
 // Joins a party. After a crash the same key and invitation bring a member back, and into its race if that is still on.
 SkidlineCode skidline_party_join_v3(const SkidlinePartyOptions *options,
@@ -750,7 +753,10 @@ SkidlineCode skidline_party_score(SkidlineParty party, SkidlinePeer peer);
 SkidlineCode skidline_party_free(SkidlineParty party);
 
 // Gives the next piece of news. Call it until there is NONE, some times a second, in a race too.
-SkidlineCode skidline_party_poll_v3(SkidlineParty party, SkidlineNews *out);
+//
+// It gives SEAT_TAKEN while a later launch with this key runs, which went on as this one was frozen. Show the error, and free the party.
+SkidlineCode skidline_party_poll_v3(SkidlineParty party,
+                                    SkidlineNews *out);
 
 SkidlineCode skidline_party_overview_v3(SkidlineParty party, SkidlineOverview *out);
 

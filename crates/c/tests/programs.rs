@@ -526,6 +526,14 @@ fn a_second_launch_is_told_of_the_first_and_not_of_its_port() {
 }
 
 #[test]
+#[ignore = "needs a C compiler"]
+fn so_is_a_second_launch_in_a_party_and_a_frozen_one_gives_way() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut program = Command::new(compile("tests/launches.c", "libskidline_c.a", folder.path()));
+    run(program.arg(address(7450).to_string()).current_dir(&folder));
+}
+
+#[test]
 #[ignore = "needs a C compiler and Mono"]
 fn c_and_c_sharp_name_the_frame_and_the_field_of_a_desync() {
     let folder = tempfile::tempdir().unwrap();

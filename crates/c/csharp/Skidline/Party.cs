@@ -69,7 +69,10 @@ namespace Skidline
                     Native.Utf8(name), who.Items, addresses == null ? null : at.Items, (UIntPtr)keys.Length, text, size, out needed));
         }
 
-        /// <summary>Call it until it is false, some times a second, in a race too. It throws what the transport has thrown.</summary>
+        /// <summary>
+        /// Call it until it is false, some times a second, in a race too. It throws what the transport has thrown, and
+        /// SeatTaken if a later launch went on while this one was frozen.
+        /// </summary>
         public bool Poll(out News news)
         {
             fixed (News* room = &news) callbacks.Check(Native.skidline_party_poll(handle, room));

@@ -185,9 +185,17 @@ unsafe fn ask<T>(
 }
 
 /// Gives the next piece of news. Call it until there is NONE, some times a second, in a race too.
+///
+/// It gives SEAT_TAKEN while a later launch with this key runs, which went on as this one was frozen. Show the error, and free the party.
 #[unsafe(export_name = "skidline_party_poll_v3")]
 pub unsafe extern "C" fn skidline_party_poll(party: Party, out: *mut News) -> Code {
-    unsafe { ask(party, out, |it| Ok(it.party.poll().into())) }
+    let poll =
+        |Membership { party, .. }: &mut Membership| match party.is_replaced() {
+            true => Err(Code::SeatTaken
+                .of("a later launch of the game has this player's place in the party")),
+            false => Ok(party.poll().into()),
+        };
+    unsafe { ask(party, out, poll) }
 }
 
 #[unsafe(export_name = "skidline_party_overview_v3")]
