@@ -60,7 +60,7 @@ fn a_race_that_too_few_come_to_is_called_off() {
             scope.spawn(move || {
                 let called = league.queue(Entry::default(), || false).unwrap().unwrap();
                 let eager = Config { finality: Finality::Eager, ..Config::default() };
-                assert!(called.into_setup(eager).is_err_and(|it| it.to_string().contains("eager")));
+                assert_eq!(called.into_setup(eager).config.finality, Finality::Strict);
             });
         }
     });
