@@ -3,7 +3,7 @@
 mod settings;
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread;
@@ -16,9 +16,9 @@ use skidline_lab::trace::Outcome;
 use skidline_launcher::peer::{Hooks, TraceFile, Traced, drive, pass_on};
 use skidline_launcher::system::{clock_name, die_with};
 use skidline_net::{
-    DataFolder, Peer, RosterFile, Saved, SeatLock, Udp, fresh_life, read_key, read_text,
+    DataFolder, Launch, Peer, RosterFile, Saved, Seating, Udp, fresh_life, read_key, read_text,
 };
-use skidline_sync::{Ending, Obstacle, Roster, Seat, SecretKey, Tick};
+use skidline_sync::{Ending, Obstacle, Roster, Seat, SecretKey, Setup, Tick};
 use skidline_terminal::{Flag, SIGINT, never_wait_to_print, say, warn};
 use skidline_watch::{Address, Link};
 use skidline_window::grandstand::{HoldBack, announce};
@@ -82,11 +82,15 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
     args.launcher.map(die_with).transpose()?;
     let quit = Flag::to_leave(&[SIGINT])?;
     let (key, life) = (read_key(&args.key)?, fresh_life());
-    if args.announce && !args.roster.exists() {
+    // Until it has its seat and its port, or a second launch could see the roster first.
+    let awaited = std::path::absolute(&args.roster)?.into_os_string();
+    let begin = || Launch::begin(key.clone(), awaited.as_encoded_bytes());
+    let mut launch = args.announce.then(begin).transpose()?;
+    if let Some(launch) = launch.as_mut().filter(|_| is_absent(&args.roster)) {
         let address = args.listen.filter(|it| !it.ip().is_unspecified() && it.port() != 0);
         args.settings.scenario()?;
         say!("{}", Entry { key: key.public(), life: Some(life), address });
-        if !await_roster(&args.roster, &quit) {
+        if !await_roster(&args.roster, &quit, launch) {
             return Ok(ExitCode::SUCCESS);
         }
     }
@@ -107,39 +111,46 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
     if let Some(seat) = pinned.keys().find(|&&seat| !roster.seats().contains(seat)) {
         bail!("--peer: the roster has no seat {seat}");
     }
-    let plan = plan(&args, roster, seat, key)?;
-    let lock = SeatLock::take(roster, seat, life)?;
+    let plan = plan(&args, roster, seat, key.clone())?;
     let data = DataFolder::new(&args.data);
-    let saved = data.saved(roster)?;
+    let seating = Seating::take(Setup::new(roster.clone(), key, life), data.clone())?;
     let listen = args.listen.or(file.address(seat));
-    let listen = listen.context("the roster has no address for this seat, so give --listen")?;
-    let socket = UdpSocket::bind(listen).with_context(|| format!("can't listen on {listen}"))?;
-    let trace = TraceFile::start(&args.trace, clock_name());
     let open_feed = |racer: &mut Traced| {
         let Some(address) = args.feed else { return anyhow::Ok(()) };
-        let mut feed = racer.feed(address, args.hold_back.span())?;
-        if feed.ip().is_unspecified() {
-            feed.set_ip(file.address(seat).unwrap_or(listen).ip());
+        let mut feed = match racer.feed(address, args.hold_back.span()) {
+            // A frozen process may have that port, and a rejoin has no time for another try.
+            Err(error) if !roster.may_start(seat, life) => {
+                warn!("warning: nobody is fed: {error:#}");
+                return Ok(());
+            }
+            feed => feed?,
+        };
+        if let Some(own) = file.address(seat).or(listen).filter(|_| feed.ip().is_unspecified()) {
+            feed.set_ip(own.ip());
         }
         announce(&Link::new(roster, vec![Address::Udp(feed)]));
         Ok(())
     };
 
-    if let Some(saved) = saved {
-        drop(lock);
+    if let Some(saved) = seating.saved().cloned() {
+        drop(launch);
         let is_fresh = saved.is_fresh(&plan.config);
         let Saved { result, statement, unsaved, .. } = saved;
-        trace.end_at_once(&statement);
+        TraceFile::start(&args.trace, clock_name()).end_at_once(&statement);
         unsaved.inspect(|warning| warn!("warning: {warning}"));
         say!("{}", describe(&statement));
-        // The process that saved it may have been killed while a straggler still needed it.
-        if is_fresh {
+        // The process that saved it may have been killed while a straggler still needed it. If it lives, it has the port.
+        if is_fresh && let Some(Ok(socket)) = listen.map(|it| seating.bind(it)) {
             let mut racer = Traced::new(&plan, seat, 0, fresh_life(), TraceFile::nowhere())?;
             racer.racer.recall_result(result)?;
             open_feed(&mut racer)?;
             pass_on(racer, Udp::new(socket, file.routes(&pinned))?, &quit, |_, _| Ok(()))?;
         }
     } else {
+        let listen = listen.context("the roster has no address for this seat, so give --listen")?;
+        let socket = seating.bind(listen).with_context(|| format!("can't listen on {listen}"))?;
+        drop(launch);
+        let trace = TraceFile::start(&args.trace, clock_name());
         if !roster.may_start(seat, life) {
             warn!(
                 "the roster names another process for this seat, so this one can join the race but not start it"
@@ -149,8 +160,8 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
         let mut racer = Traced::new(&plan, seat, 0, life, trace)?;
         open_feed(&mut racer)?;
         let peer = Peer::new(racer, udp, data.clone());
-        let lock = Some(lock);
-        drive(peer, &quit, &mut Announcer { roster, data, lock, told: None, has_record: false })?;
+        let seating = Some(seating);
+        drive(peer, &quit, &mut Announcer { roster, data, seating, told: None, has_record: false })?;
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -162,16 +173,22 @@ fn check_fit(roster: &Roster, path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// A disk that does not say is reported by whoever reads the file.
+fn is_absent(path: &Path) -> bool {
+    matches!(path.try_exists(), Ok(false))
+}
+
 /// Waits until the file is there and whole. Says no if the player leaves first.
-fn await_roster(path: &Path, quit: &Flag) -> bool {
+fn await_roster(path: &Path, quit: &Flag, launch: &mut Launch) -> bool {
     // A copy that is under way ends too soon. Any other fault is for whoever reads it to report.
     let is_cut_short = |json: String| {
         serde_json::from_str::<serde_json::Value>(&json).is_err_and(|error| error.is_eof())
     };
-    while !path.exists() || read_text(path).is_ok_and(is_cut_short) {
+    while is_absent(path) || read_text(path).is_ok_and(is_cut_short) {
         if quit.is_raised() {
             return false;
         }
+        launch.beat();
         thread::sleep(LOOK_FOR_ROSTER);
     }
     true
@@ -190,14 +207,14 @@ fn plan(args: &PeerArgs, roster: &Roster, seat: Seat, key: SecretKey) -> Result<
 struct Announcer<'a> {
     roster: &'a Roster,
     data: DataFolder,
-    lock: Option<SeatLock>,
+    seating: Option<Seating>,
     told: Option<Obstacle>,
     has_record: bool,
 }
 
 impl Hooks<Udp> for Announcer<'_> {
     fn after_tick(&mut self, traced: &Traced, _: &Tick) -> Result<()> {
-        self.lock.iter_mut().for_each(SeatLock::beat);
+        self.seating.iter_mut().for_each(Seating::beat);
         let obstacle = traced.racer.obstacle();
         if std::mem::replace(&mut self.told, obstacle) != obstacle {
             obstacle.inspect(|obstacle| warn!("waiting: {obstacle}"));
@@ -216,7 +233,7 @@ impl Hooks<Udp> for Announcer<'_> {
     }
 
     fn ended(&mut self, outcome: Outcome, ending: &Ending) {
-        self.lock = None;
+        self.seating = None;
         match ending.result().map(|result| result.verify(self.roster)) {
             Some(Ok(statement)) => say!("{}", describe(&statement)),
             Some(Err(problem)) => say!("{outcome}; no valid result: {problem}"),

@@ -1,6 +1,7 @@
 //! The lab's races as real processes, for any game: the `launcher` that starts and troubles them, and the `peer` that each is.
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 pub mod impaired;
 mod launcher;

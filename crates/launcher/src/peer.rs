@@ -74,6 +74,7 @@ pub fn pass_on<T: Transport>(
     quit: &Flag,
     mut before_tick: impl FnMut(&mut Traced, &mut T) -> Result<()>,
 ) -> Result<()> {
+    line.introduce(racer.roster());
     while !quit.is_raised() {
         before_tick(&mut racer, &mut line)?;
         let mut homes = Vec::new();

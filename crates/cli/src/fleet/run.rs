@@ -9,22 +9,12 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-<<<<<<< HEAD
 use skidline_lab::record::{ROSTER_FILE, race_name, seat_file, trace_file};
+use skidline_launcher::system::{explain, raise_limits};
 use skidline_net::{
     DataFolder, FileError, RaceFile, RosterFile, is_there, read_key, write_durably,
 };
 use skidline_sync::{PublicKey, Seat};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_lab::record::{abandonment_file, race_name, replay_file, result_file, trace_file};
-use skidline_net::{DataFolder, FileError, RosterFile, read_key, write_durably};
-use skidline_sync::Seat;
-=======
-use skidline_lab::record::{abandonment_file, race_name, replay_file, result_file, trace_file};
-use skidline_launcher::system::{explain, raise_limits};
-use skidline_net::{DataFolder, FileError, RosterFile, read_key, write_durably};
-use skidline_sync::Seat;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use skidline_terminal::{say, warn};
 
 use super::plan::{HOSTS_FILE, Hosts, KEY_FILE, SETTINGS_FILE, read_json, roster_path};

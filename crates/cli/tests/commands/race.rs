@@ -101,20 +101,12 @@ fn a_glitch_leaves_both_states_for_comparing() {
         let path = bench.path(&format!("race-0000/seat-4.diverged-{frame}.{whose}"));
         skidline_sync::Hash::of(&std::fs::read(path).unwrap()).to_string()
     };
-<<<<<<< HEAD
     assert_eq!([settled(4, frame), settled(0, frame)], [saved("own"), saved("certified")]);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    assert_eq!([settled(4), settled(0)], [saved("own"), saved("certified")]);
-    assert_ne!(settled(4), settled(0));
-=======
-    assert_eq!([settled(4), settled(0)], [saved("own"), saved("certified")]);
-    assert_ne!(settled(4), settled(0));
     let mut both = events(&bench, 4, "settle").into_iter().zip(events(&bench, 0, "settle"));
     let first = both.find(|(own, right)| own["hash"] != right["hash"]).unwrap().0["frame"].take();
     let said = String::from_utf8(bench.start("desync race-0000").finish().stdout).unwrap();
     let found = format!("seat-4: first differs from this machine in frame {first}\n");
     assert!(said.contains(&found) && !said.contains("byte "), "{said}");
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 #[test]
