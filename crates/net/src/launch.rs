@@ -12,7 +12,7 @@ use crate::{DataFolder, JoinError, Player, Saved, SeatLock, SeatTaken, Threads, 
 
 /// This process's hold on a key, for a game that is in a lobby, a queue or a party before it knows its race.
 ///
-/// Begin it before the key is bound to any port or relay. It lasts until it, its clones and their players are dropped.
+/// Begin it before the key is bound to any port or relay. It lasts until it [ends](Launch::end), or it, its clones and their players are dropped.
 #[derive(Clone, Debug)]
 pub struct Launch {
     key: SecretKey,
@@ -50,6 +50,11 @@ impl Launch {
     /// Binds `address`, or another port if a frozen launch has that, as [`bind_seat`](crate::bind_seat) does.
     pub fn bind(&self, address: SocketAddr) -> io::Result<UdpSocket> {
         self.lock.bind(address)
+    }
+
+    /// Lets go of the key, for its clones too. A player that stays on as a leaver keeps only its seat.
+    pub fn end(&self) {
+        self.lock.let_go();
     }
 
     /// As [`SeatLock::is_passed_over`].

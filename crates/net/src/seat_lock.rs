@@ -51,6 +51,8 @@ struct Passing {
     has_the_seat: AtomicBool,
     /// What this process says to one that it has passed.
     has_raced: AtomicBool,
+    /// This process has let go, though it may still have clones of its hold.
+    has_let_go: AtomicBool,
 }
 
 /// Why a launch may not have its seat.
@@ -104,6 +106,12 @@ impl SeatLock {
     /// Whether that was so at any beat since the last call. Such a launch may have had the seat, and be started again.
     pub fn take_was_passed_over(&self) -> bool {
         self.passing.since_last_asked.swap(false, Relaxed)
+    }
+
+    /// Ends the hold, for its clones too.
+    pub(crate) fn let_go(&self) {
+        self.passing.has_let_go.store(true, Relaxed);
+        let _the_thread_is_awake_already = self.beats.try_send(());
     }
 
     /// Tells a process that this one has passed over.
@@ -178,6 +186,7 @@ fn keep(
     // One that races beside a frozen holder stamps that file too, and takes it when it can.
     loop {
         match beats.recv_timeout(FROZEN / 6) {
+            _ if passing.has_let_go.load(Relaxed) => return unlock(&files),
             Ok(()) => {}
             // Another thread of a frozen game may still be talking.
             Err(RecvTimeoutError::Timeout) => {

@@ -143,6 +143,8 @@ impl Drop for Driver {
         self.core().leave();
         self.shared.is_dropped.store(true, Relaxed);
         let _nobody_to_tell = self.thread.take().map(JoinHandle::join);
+        // A leaver of its last race must not keep the player out of the next party.
+        lock(&self.shared.launch).end();
     }
 }
 

@@ -55,8 +55,12 @@ fn and_so_is_all_that_version_4_saved() {
 /// `check.sh` beside those files does this too, and also serves their league. `.ci/run` runs it.
 #[test]
 fn every_command_on_the_files_of_the_release_prints_what_it_did() {
-<<<<<<< HEAD
     assert_commands_print_what_they_did(&saved_by("saved-by-96d1da74"));
+}
+
+#[test]
+fn and_so_it_does_on_those_of_version_6() {
+    assert_commands_print_what_they_did(&saved_by("saved-by-054b4d11"));
 }
 
 #[test]
@@ -78,42 +82,6 @@ fn all_that_version_5_saved_is_checked_by_its_rules_and_says_so() {
 
 fn assert_commands_print_what_they_did(bench: &Bench) {
     let mut said = String::new();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let (bench, mut said) = (saved_by("saved-by-96d1da74"), String::new());
-=======
-    assert_follows_the_transcript("saved-by-96d1da74");
-}
-
-#[test]
-fn and_so_it_does_on_those_of_version_5() {
-    assert_follows_the_transcript("protocol-5");
-}
-
-/// A zip from macOS has a `._` file beside each, and a Windows editor adds a byte-order mark.
-#[test]
-fn a_desync_of_version_5_is_found_and_replayed_as_saved_and_as_a_player_sends_it() {
-    let bench = saved_by("protocol-5");
-    let said = |folder| {
-        let found = bench.start(&format!("desync {folder}")).finish().stdout;
-        String::from_utf8(found).unwrap() + &bench.ok(&format!("replay {folder}"))
-    };
-    let plain = said("divergent");
-    assert!(plain.contains("seat-3: first differs from this machine in frame 150"), "{plain}");
-    assert!(plain.contains("karts[0].distance is 3256096, not 3256086"), "{plain}");
-    for name in ["seat-0.replay", "seat-0.result.json", "seat-3.diverged-240.own"] {
-        bench.write(&format!("divergent/._{name}"), "\0\x05\x16\x07Mac OS X\n");
-    }
-    assert_eq!(said("divergent"), plain);
-    let replay = bench.read("divergent/seat-0.replay").replace('\n', "\r\n");
-    bench.write("divergent/seat-0.replay", &format!("\u{feff}{replay}"));
-    assert_eq!(said("divergent"), plain);
-    bench.fails("desync league/player", 2, "name the folder of one race");
-}
-
-/// Here `expected.txt` has each command after a `$`, and then its lines.
-fn assert_follows_the_transcript(version: &str) {
-    let (bench, mut said) = (saved_by(version), String::new());
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let expected = bench.read("expected.txt");
     assert!(expected.lines().count() > 20);
     for line in expected.lines() {

@@ -29,6 +29,17 @@ fn it_is_kept_out_of_a_race_in_which_the_game_only_refreshes() {
 }
 
 #[test]
+fn a_player_that_outlives_its_party_keeps_nobody_out_of_the_next() {
+    let (key, folder) = (fresh_key(), tempfile::tempdir().unwrap());
+    let mut party = Party::host(launch(&key), Options::default(), udp(&key)).unwrap();
+    let mut player = to_the_start(&mut party, 1, i32::MAX, folder.path());
+    drop(party);
+    let next = thread::spawn(move || try_again(&key));
+    until(|| player.refresh(false).ok().filter(|_| next.is_finished()).map(drop));
+    assert_eq!(next.join().unwrap(), None);
+}
+
+#[test]
 fn one_beside_a_frozen_game_rejoins_from_another_port_and_the_first_falls_silent() {
     let (mut parties, key) = (gather(3, udp), fresh_key());
     let invitation = parties[0].invitation();
