@@ -61,15 +61,7 @@ def parse_arguments():
     parser.add_argument("--out", type=Path, help="gets judged.jsonl, and the folder of each race with a surprise")
     parser.add_argument("--keep", action="store_true", help="keep every race's folder")
     parser.add_argument("--list", action="store_true", help="only name the cases")
-<<<<<<< HEAD
-    parser.add_argument("--verdicts", type=Path, nargs="+", metavar="JUDGED", help="only renew the journal")
-    parser.add_argument("--code", help="for --verdicts: the date and subject of the commit that was raced")
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    parser.add_argument("--verdicts", type=Path, nargs="+", metavar="JUDGED", help="only renew docs/promises.md")
-    parser.add_argument("--code", help="for --verdicts: the date and subject of the commit that was raced")
-=======
     parser.add_argument("--verdicts", type=Path, nargs="+", metavar="JUDGED", help="only add up these judged.jsonl")
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     args = parser.parse_args()
     if not (args.list or args.skidline or args.verdicts):
         parser.error("give the path of skidline, or --list, or --verdicts")

@@ -26,13 +26,9 @@ class Case:
     seconds: int = 60
     way: str = "udp"  # or one of those in cases/online.py
     state_bytes: int = 0
-<<<<<<< HEAD
     stick_bits: int = 0
     presses_per_s: int = 3
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
     input_delay: int = 6
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     hz: int = 0  # of the display
     start_within: float = 0  # seconds, for the roster's `start_by`
     stagger: float = 0.06  # the most seconds between two launches
@@ -73,11 +69,6 @@ class Case:
     def spare(self):
         return self.n - QUORUM[self.n]
 
-    @property
-    def wired_up(self):
-        """The seats that the proxy has lines for."""
-        return range(max(self.n, len(SEATS)))
-
     def others(self, seats):
         return [s for s in range(self.n) if s not in seats]
 
@@ -93,23 +84,10 @@ class Case:
         return self
 
     def core(self, world=False):
-<<<<<<< HEAD
-        for a in self.wired_up:
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        for a in SEATS:
-=======
         for a in self.homes:
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             for b in range(a):
-<<<<<<< HEAD
-                apart = REGIONS[a // 2 % 4][b // 2 % 4]
-                self.delay[a, b] = self.delay[b, a] = apart if world else self.rng.randint(10, 40)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-                self.delay[a, b] = self.delay[b, a] = REGIONS[a // 2][b // 2] if world else self.rng.randint(10, 40)
-=======
                 ms = REGIONS[a // 2 % 4][b // 2 % 4] if world else self.rng.randint(10, 40)
                 self.delay[a, b] = self.delay[b, a] = ms
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         self.setup += [f"path {a} {b} delay {ms}" for (a, b), ms in self.delay.items()]
         return self
 
@@ -124,16 +102,8 @@ class Case:
 
     def home(self):
         """Half of the seats on Wi-Fi, and some jitter and loss for all."""
-<<<<<<< HEAD
-        wifi = self.rng.sample(self.wired_up, len(self.wired_up) // 2)
-        self.line(self.wired_up, loss=0.002, logn_median=1, logn_sigma=1)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        wifi = self.rng.sample(SEATS, 4)
-        self.line(SEATS, loss=0.002, logn_median=1, logn_sigma=1)
-=======
         wifi = self.rng.sample(self.homes, len(self.homes) // 2)
         self.line(self.homes, loss=0.002, logn_median=1, logn_sigma=1)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         return self.line(wifi, **CLUMPS, **{**BURSTS, "bad_every": 5000})
 
     def at(self, t, verb, argument, since="start"):
@@ -141,13 +111,7 @@ class Case:
         return self
 
     def cut(self, t, length, seats, others=None, ways="in out", since="start"):
-<<<<<<< HEAD
-        others = [s for s in self.wired_up if s not in seats] if others is None else others
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        others = [s for s in SEATS if s not in seats] if others is None else others
-=======
         others = [s for s in self.homes if s not in seats] if others is None else others
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         links = [(a, b) if way == "out" else (b, a) for a in seats for b in others for way in ways.split()]
         self.poor |= set(seats)
         return self.at(t, "cut", links, since).at(t + length, "heal", links, since)

@@ -167,12 +167,8 @@ class Race:
         case = self.case
         command = self.peer_command(s, f"roster-{s}.json", case.seconds)
         command += f"--trace seat-{s}.jsonl --state-bytes {case.state_bytes} --display-hz {case.hz}".split()
-<<<<<<< HEAD
         command += f"--stick-bits {case.stick_bits} --presses-per-s {case.presses_per_s}".split()
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
         command += ["--input-delay", str(case.input_delay)]
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         preload = "../synclog.so" + " ../shim.so" * (s in case.shimmed)
         env = dict(SKIDLINE_LOG="info", LD_PRELOAD=preload, SHIM=f"shim-{s}")
         env |= dict(SYNCLOG=f"sync-{s}.log", SYNCDELAY=str(case.sync_ms))
@@ -300,26 +296,14 @@ class Race:
         return self.folder.glob("seat-*.jsonl")
 
     def first_show(self):
-<<<<<<< HEAD
-        for path in self.folder.glob("seat-*.jsonl"):
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        for path in self.folder.glob("seat-?.jsonl"):
-=======
         for path in self.traces():
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             for line in path.read_text().split("\n")[:-1]:
                 if '"show"' in line and line.endswith("}"):
                     return json.loads(line)["t"] / 1e6
 
     def has_finished(self):
         """Whether a seat has certified the last frame, which but for 1 race in 120 is no regular checkpoint."""
-<<<<<<< HEAD
-        for path in self.folder.glob("seat-*.jsonl"):
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        for path in self.folder.glob("seat-?.jsonl"):
-=======
         for path in self.traces():
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             tail = self.tails[path] = self.tails.get(path) or open(path, "rb")
             if any(int(frame) % 120 for frame in CERTIFIED.findall(tail.read())):
                 return True

@@ -1,26 +1,10 @@
-<<<<<<< HEAD
-"""Renews the rig's figures in journal/promises-past-runs.md: the line on the code, and the table's last column."""
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-"""Renews the rig's figures in docs/promises.md: the line that names the code, and the last column of its table."""
-=======
 """Adds up judged races: in how many each promise arose, and in how many it broke."""
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 from collections import Counter
 
 from .known import bug_behind
 from .record import OVERLOADED
 
-<<<<<<< HEAD
-DOCUMENT = Path(__file__).resolve().parents[3] / "journal/promises-past-runs.md"
-HEADING, NEXT_HEADING = "### By the rig\n", "### By other means\n"
-
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-DOCUMENT = Path(__file__).resolve().parents[3] / "docs/promises.md"
-HEADING, NEXT_HEADING = "### By the rig\n", "### By other means\n"
-
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 def cause(race, claim):
     return bug_behind(race["name"], claim) or ("machine overloaded" if OVERLOADED in claim else "not listed")

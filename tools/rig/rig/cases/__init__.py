@@ -2,21 +2,9 @@
 
 from random import Random
 
-<<<<<<< HEAD
-from . import crashes, endings, networks, players, wide
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-from . import crashes, endings, networks, players
-=======
-from . import crashes, endings, networks, online, players
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+from . import crashes, endings, networks, online, players, wide
 
-<<<<<<< HEAD
-GROUPS = dict(crashes=crashes, endings=endings, networks=networks, players=players, wide=wide)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-GROUPS = dict(crashes=crashes, endings=endings, networks=networks, players=players)
-=======
-GROUPS = dict(crashes=crashes, endings=endings, networks=networks, online=online, players=players)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+GROUPS = dict(crashes=crashes, endings=endings, networks=networks, online=online, players=players, wide=wide)
 NAMES = [f"{group}/{name}" for group, module in GROUPS.items() for name in module.NAMES]
 
 

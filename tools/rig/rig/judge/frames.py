@@ -100,24 +100,9 @@ def check_delays(r):
 
 
 def check_calm(r):
-<<<<<<< HEAD
     """These promises are to a timely machine, so a hold of two frames just before a break tells it apart."""
     losses = r.lines("ruling") + r.lines("drop")
-    delays = [e for e in r.lines("delay") if e["frames"] != 6]
+    delays = [e for e in r.lines("delay") if e["frames"] != r.case.input_delay]
     for claim, lines in (("P22 calm seat lost an input", losses), ("P23 longer delay on a good line", delays)):
         first = min((e["t"] for e in lines), default=r.ended)
         r.hold_in_time(claim, not lines, first - 3 * S, first + S, lines[:3], starved_us=S / 30)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    """These promises are to a timely machine, so one that the rig's own load held up has none."""
-    if max((e["us"] for e in r.lines("held")), default=0) < S / 30:
-        losses = r.rulings + r.lines("drop")
-        r.hold("P22 calm seat lost an input", not losses, losses[:3])
-        r.hold("P23 longer delay on a good line", all(e["frames"] == 6 for e in r.lines("delay")), r.lines("delay"))
-=======
-    """These promises are to a timely machine, so one that the rig's own load held up has none."""
-    if max((e["us"] for e in r.lines("held")), default=0) < S / 30:
-        losses = r.rulings + r.lines("drop")
-        r.hold("P22 calm seat lost an input", not losses, losses[:3])
-        delays = r.lines("delay")
-        r.hold("P23 longer delay on a good line", all(e["frames"] == r.case.input_delay for e in delays), delays)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
