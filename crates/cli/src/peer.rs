@@ -3,7 +3,7 @@
 mod settings;
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread;
@@ -161,7 +161,11 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
         open_feed(&mut racer)?;
         let peer = Peer::new(racer, udp, data.clone());
         let seating = Some(seating);
-        drive(peer, &quit, &mut Announcer { roster, data, seating, told: None, has_record: false })?;
+        drive(
+            peer,
+            &quit,
+            &mut Announcer { roster, data, seating, told: None, has_record: false },
+        )?;
     }
     Ok(ExitCode::SUCCESS)
 }

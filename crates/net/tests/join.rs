@@ -7,7 +7,8 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use skidline_net::{
-    DataFolder, JoinError, Player, RosterFile, Threads, Udp, draw_first_life, fresh_key, fresh_life,
+    DataFolder, JoinError, Player, RosterFile, Seating, Threads, Udp, draw_first_life, fresh_key,
+    fresh_life,
 };
 use skidline_sync::{Config, Frame, Game, Roster, Seat, Seats, SecretKey, Setup, SetupError};
 
@@ -78,6 +79,14 @@ fn a_stranger_is_refused_and_a_finished_race_is_not_run_again() {
     set_age(&folder.path().join(keys[0].public().to_string()), Duration::from_secs(60));
     let again = join(&keys[0], socket());
     assert!(matches!(again, Err(JoinError::AlreadyOver(statement)) if statement.race == "blink"));
+
+    // Nor does a port that is taken hide that.
+    let (taken, key) = (socket(), keys[0].clone());
+    let data = DataFolder::new(folder.path().join(key.public().to_string()));
+    let seating =
+        Seating::take(Setup::new(roster.roster.clone(), key, fresh_life()), data).unwrap();
+    let connect = |it: &Seating| Udp::new(it.bind(taken.local_addr()?)?, Default::default());
+    assert!(matches!(seating.start(Blink, connect, Threads::Two), Err(JoinError::AlreadyOver(_))));
 }
 
 #[test]

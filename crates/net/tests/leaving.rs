@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use skidline_net::{DataFolder, Player, RosterFile, SeatLock, Threads, Udp, fresh_key, fresh_life};
 use skidline_sync::{
-    Config, Ending, Frame, Game, Outcome, Roster, Seat, Seats, Setup, Statement, Status,
+    Abandonment, Config, Ending, Frame, Game, Outcome, PublicKey, Roster, Seat, Seats, Setup,
+    Statement, Status,
 };
 use tempfile::TempDir;
 
@@ -42,6 +43,13 @@ impl Game for Stroll {
 }
 
 fn players<const N: usize>(folder: &TempDir, threads: Threads) -> [Player<Stroll>; N] {
+    players_in(|key| DataFolder::open(&folder.path().join(key.to_string())).unwrap(), threads)
+}
+
+fn players_in<const N: usize>(
+    data: impl Fn(PublicKey) -> DataFolder,
+    threads: Threads,
+) -> [Player<Stroll>; N] {
     let seats = [(); N].map(|()| (fresh_key(), UdpSocket::bind("127.0.0.1:0").unwrap()));
     let lives = [(); N].map(|()| fresh_life());
     let roster = RosterFile {
@@ -49,7 +57,7 @@ fn players<const N: usize>(folder: &TempDir, threads: Threads) -> [Player<Stroll
         addresses: seats.iter().map(|it| it.1.local_addr().ok()).collect(),
     };
     seats.map(|(key, socket)| {
-        let data = DataFolder::open(&folder.path().join(key.public().to_string())).unwrap();
+        let data = data(key.public());
         let udp = Udp::new(socket, roster.routes(&BTreeMap::new())).unwrap();
         let config = Config { rejoin_window: Duration::from_secs(2), ..Config::default() };
         let life = lives[roster.roster.seat_of(&key.public()).unwrap().index()];
@@ -199,4 +207,39 @@ fn a_deserted_duellist_has_a_record_at_the_window_and_can_finish_unranked() {
         assert_eq!((other.ending(), *other.view().state), (Some(&Ending::Left), 300));
         assert_eq!((files("abandonment.json"), files("result.json")), (1, 0));
     });
+}
+
+/// The text of each file of this name in `folder`, or in an `earlier-N/` there.
+fn copies(folder: &TempDir, name: &str) -> Vec<String> {
+    let earlier = std::fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().path());
+    let folders = earlier.chain([folder.path().into()]);
+    folders.filter_map(|it| std::fs::read_to_string(it.join(name)).ok()).collect()
+}
+
+#[test]
+fn two_deserted_seats_in_one_folder_each_keep_their_record_of_the_holdup() {
+    let folder = tempfile::tempdir().unwrap();
+    let players = players_in::<4>(|_| DataFolder::new(folder.path()), Threads::Two);
+    let has_its_record = |player: &Player<Stroll>| {
+        let mut records = copies(&folder, "held-up.json").into_iter();
+        let signer = |it: String| Abandonment::from_json(&it).unwrap().verify(player.roster());
+        records.any(|it| signer(it).unwrap().account.seat == player.seat())
+    };
+    let [zero, one] = thread::scope(|scope| {
+        let [zero, one, two, three] = players;
+        let _quitters = [two, three].map(|it| scope.spawn(|| play_to(it, 200).abandon()));
+        [zero, one].map(|it| scope.spawn(|| play(it, has_its_record))).map(|it| it.join().unwrap())
+    });
+    let are_kept = [&zero, &one].map(has_its_record);
+    [zero, one].into_iter().for_each(Player::abandon);
+    assert_eq!(are_kept, [true; 2]);
+}
+
+#[test]
+#[should_panic = "known issue D1410"]
+fn two_seats_in_one_folder_each_have_a_trace_of_their_own() {
+    let folder = tempfile::tempdir().unwrap();
+    let players = players_in::<2>(|_| DataFolder::new(folder.path()).with_trace(), Threads::Two);
+    thread::scope(|scope| players.map(|it| drop(scope.spawn(|| result(it)))));
+    assert_eq!(copies(&folder, "trace.jsonl").len(), 2, "known issue D1410");
 }

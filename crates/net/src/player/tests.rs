@@ -4,7 +4,7 @@ use skidline_sync::{PerSeat, SecretKey};
 use tempfile::TempDir;
 
 use super::*;
-use crate::{Udp, fresh_key, fresh_life};
+use crate::{Leavers, Route, Udp, fresh_key, fresh_life};
 
 struct Idle;
 
@@ -32,6 +32,25 @@ fn player(folder: &TempDir) -> Player<Idle> {
     let udp = Udp::new(UdpSocket::bind("127.0.0.1:0").unwrap(), PerSeat::default()).unwrap();
     let data = DataFolder::new(folder.path());
     Player::start(Idle, setup, udp, data, Threads::One).unwrap()
+}
+
+/// Both have just begun to race, and run only as they are refreshed.
+fn duel(folder: &TempDir) -> [Player<Idle>; 2] {
+    let (keys, lives) = ([fresh_key(), fresh_key()], [fresh_life(), fresh_life()]);
+    let roster = Roster::new("idle", &keys.each_ref().map(SecretKey::public), &lives).unwrap();
+    let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let route = |it: &UdpSocket| Route::Roaming(it.local_addr().unwrap());
+    let routes = PerSeat::from_fn(|seat| sockets.get(seat.index()).map(route).unwrap_or_default());
+    let mut players = [0, 1].map(|seat| {
+        let setup = Setup::new(roster.clone(), keys[seat].clone(), lives[seat]);
+        let udp = Udp::new(sockets[seat].try_clone().unwrap(), routes).unwrap();
+        let data = DataFolder::new(folder.path().join(seat.to_string()));
+        Player::start(Idle, setup, udp, data, Threads::One).unwrap()
+    });
+    while players.iter_mut().map(|it| it.refresh(false).unwrap().frame).min() < Some(Frame(10)) {
+        thread::sleep(UNSEEN_REFRESH);
+    }
+    players
 }
 
 fn take_turns(line: &mut Line, turns: usize) {
@@ -65,4 +84,37 @@ fn an_ending_that_is_told_once_outlasts_later_turns() {
     let (_, standing) = line.receive().unwrap().unwrap();
     player.abandon();
     assert_eq!(standing.ending, Some(Ending::Left));
+}
+
+#[test]
+fn an_adopted_leaver_keeps_a_second_launch_out() {
+    let (folder, leavers) = (tempfile::tempdir().unwrap(), Leavers::default());
+    let [mut leaver, paused] = duel(&folder);
+    let (roster, seat) = (leaver.roster().clone(), leaver.seat());
+    leavers.adopt(&mut leaver);
+    drop(leaver);
+    let second = SeatLock::take(&roster, seat, fresh_life());
+    leavers.abandon();
+    paused.abandon();
+    assert!(second.is_err());
+}
+
+#[test]
+fn one_that_nobody_hears_gives_way_to_a_launch_that_has_raced_in_its_seat() {
+    let (folder, leavers) = (tempfile::tempdir().unwrap(), Leavers::default());
+    let [mut frozen, paused] = duel(&folder);
+    let mut second = SeatLock::take(frozen.roster(), frozen.seat(), fresh_life()).unwrap();
+    second.note_racing();
+    leavers.adopt(&mut frozen);
+    drop(frozen);
+    // It would otherwise wait for its rival for longer than a window.
+    let window_closes = now() + skidline_sync::Config::default().rejoin_window;
+    while !leavers.is_done() && now() < window_closes {
+        second.beat();
+        thread::sleep(UNSEEN_REFRESH);
+    }
+    let has_given_way = leavers.is_done();
+    leavers.abandon();
+    paused.abandon();
+    assert!(has_given_way);
 }

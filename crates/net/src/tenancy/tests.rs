@@ -173,6 +173,39 @@ fn two_seats_each_keep_their_diverged_state() {
 }
 
 #[test]
+fn and_their_footage() {
+    let (folder, roster) = (tempfile::tempdir().unwrap(), roster("race"));
+    let (first, frame) = (folder.path().join("diverged-240.footage"), Frame(240));
+    let seat = process(folder.path(), &roster);
+    fs::write(first, "another seat's").unwrap();
+    seat.save_footage(frame, &Footage::default(), None).unwrap();
+    assert_eq!(read(folder.path(), "earlier-1/diverged-240.footage"), "another seat's");
+}
+
+#[test]
+fn the_next_race_inherits_neither_a_trace_nor_the_record_of_a_holdup() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, line) = (folder.path(), "{\"t\":1}\n");
+    let first = process(folder, &roster("one"));
+    first.open_trace().unwrap().write_all(line.as_bytes()).unwrap();
+    first.store(DataFolder::holdup_path, b"[1]", |_| Found::MoveAside).unwrap();
+    process(folder, &roster("two")).open_trace().unwrap();
+    let files = ["earlier-1/trace.jsonl", "earlier-1/held-up.json", "trace.jsonl"];
+    assert_eq!(files.map(|it| read(folder, it)), [line, "[1]", ""]);
+    assert!(!folder.join("held-up.json").exists());
+    assert_eq!(DataFolder::new(folder).paper_paths().unwrap(), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn nothing_is_added_to_a_file_that_only_has_a_traces_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let seat = process(folder.path(), &roster("race"));
+    fs::write(folder.path().join("trace.jsonl"), "mine").unwrap();
+    assert!(seat.open_trace().is_err());
+    assert_eq!(read(folder.path(), "trace.jsonl"), "mine");
+}
+
+#[test]
 fn a_whole_paper_in_a_partial_file_outlasts_the_next_write_and_the_next_race() {
     let folder = tempfile::tempdir().unwrap();
     let (folder, path) = (folder.path(), DataFolder::abandonment_path);

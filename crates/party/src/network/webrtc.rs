@@ -18,7 +18,15 @@ pub struct OverWebRtc {
     endpoint: Endpoint,
     kept: Vec<PublicKey>,
     #[cfg(not(target_arch = "wasm32"))]
-    race: Option<(skidline_webrtc::Mesh, skidline_sync::Roster)>,
+    race: Option<Race>,
+}
+
+#[cfg(not(target_arch = "wasm32"))]
+struct Race {
+    mesh: skidline_webrtc::Mesh,
+    roster: skidline_sync::Roster,
+    /// How each datagram of the last batch came, if by the mesh.
+    batch: Vec<Option<skidline_webrtc::Source>>,
 }
 
 impl OverWebRtc {
@@ -62,13 +70,17 @@ impl Network for OverWebRtc {
 
     #[cfg(not(target_arch = "wasm32"))]
     fn set_race(&mut self, roster: Option<&skidline_sync::Roster>) {
-        self.race = roster.map(|it| (skidline_webrtc::Mesh::new(&self.endpoint, it), it.clone()));
+        self.race = roster.map(|it| Race {
+            mesh: skidline_webrtc::Mesh::new(&self.endpoint, it),
+            roster: it.clone(),
+            batch: Vec::new(),
+        });
         self.kept.iter().for_each(|it| self.endpoint.connect(*it));
     }
 
     fn send(&mut self, to: &PublicKey, datagram: &[u8]) {
         #[cfg(not(target_arch = "wasm32"))]
-        if let Some((mesh, roster)) = &mut self.race
+        if let Some(Race { mesh, roster, .. }) = &mut self.race
             && let Some(seat) = roster.seat_of(to).filter(|_| !crate::is_partys(datagram))
         {
             return mesh.send(seat, datagram);
@@ -78,22 +90,38 @@ impl Network for OverWebRtc {
 
     #[cfg(not(target_arch = "wasm32"))]
     fn flush(&mut self) {
-        self.race.iter_mut().for_each(|(mesh, _)| mesh.flush());
+        self.race.iter_mut().for_each(|it| it.mesh.flush());
     }
 
     fn receive(&mut self, deliver: &mut dyn FnMut(&[u8], Time)) -> io::Result<bool> {
         let batch = std::iter::from_fn(|| self.endpoint.receive()).take(BATCH);
-        let more = batch.map(|it| deliver(&it.bytes, it.at)).count() == BATCH;
+        let count = batch.map(|it| deliver(&it.bytes, it.at)).count();
         #[cfg(not(target_arch = "wasm32"))]
-        if let Some((mesh, _)) = &mut self.race {
-            return Ok(mesh.receive(|it| deliver(it.bytes, it.at))? | more);
+        if let Some(Race { mesh, batch, .. }) = &mut self.race {
+            batch.clear();
+            batch.resize(count, None);
+            let more = mesh.receive(|it| {
+                batch.push(Some(it.source));
+                deliver(it.bytes, it.at)
+            })?;
+            return Ok(more || count == BATCH);
         }
-        Ok(more)
+        Ok(count == BATCH)
+    }
+
+    /// That is how a mesh knows that its path still works.
+    #[cfg(not(target_arch = "wasm32"))]
+    fn follow(&mut self, key: &PublicKey, nth: usize) {
+        if let Some(Race { mesh, roster, batch }) = &mut self.race
+            && let Some((seat, source)) = roster.seat_of(key).zip(batch.get(nth).copied().flatten())
+        {
+            mesh.follow(seat, source);
+        }
     }
 
     #[cfg(not(target_arch = "wasm32"))]
     fn wait(&mut self, wake: Wake) -> io::Result<()> {
-        if let Some((mesh, _)) = &mut self.race {
+        if let Some(Race { mesh, .. }) = &mut self.race {
             return mesh.wait(wake);
         }
         std::thread::sleep(wake.at - skidline_net::now());
