@@ -172,7 +172,9 @@ impl Entrant {
                 RaceFile::Abandonment => (further_record, Vec::new()),
                 RaceFile::Proof => (wider_proof, self.proofs(file.roster.race())?),
                 RaceFile::Replay => (both_replays, Vec::new()),
-                RaceFile::Rulings | RaceFile::Divergence => continue,
+                RaceFile::Rulings | RaceFile::Divergence | RaceFile::Holdup | RaceFile::Trace => {
+                    continue;
+                }
             };
             if is_there(&latest).map_err(FileError::about("file", &latest))? {
                 paths.push(latest);
