@@ -27,7 +27,7 @@ use itertools::Itertools;
 use crate::code;
 pub use case::Case;
 pub use claims::{Claim, Sight};
-pub use holders::{Design, late_holder, plots, release, silence};
+pub use holders::{Design, late_holder, plots, release, replace, silence};
 pub use leaving::leave;
 pub use loose::fork;
 pub use search::search;

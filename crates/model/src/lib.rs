@@ -19,8 +19,8 @@ pub mod check;
 mod code {
     pub use skidline_sync::wire::{
         Accord, Agreement, Ballot, Checkpoints, Complaint, Echoes, Evidence, Halt, Halts, History,
-        Holdings, Line, Loose, Observation, Opinion, Progress, Prospect, Roll, Rules, Witness, count,
-        had, holdings, is_firm, prospects,
+        Holdings, Line, Loose, Observation, Opinion, Progress, Prospect, Roll, Rules, Witness,
+        count, had, holdings, is_firm, prospects,
     };
 
     /// Whether to keep a rule of the node's, which the models copy, or to be the mutant without it.

@@ -1,7 +1,8 @@
 //! The small cases of releasing frames, and of drops. `long.rs` has the larger ones.
 
+use itertools::iproduct;
 use skidline_model::check::Sight::*;
-use skidline_model::check::{Claim, Design, late_holder, plots, release, silence};
+use skidline_model::check::{Claim, Design, late_holder, plots, release, replace, silence};
 use skidline_sync::MAX_SEATS;
 use skidline_sync::wire::{minority, quorum};
 
@@ -21,6 +22,14 @@ fn so_do_holders() {
     release(Design::on_holders(2), 0..300).assert_sound(&[Kept]);
     for seats in 3..=MAX_SEATS {
         release(lone_liar(Design::on_holders, seats), 0..300).assert_sound(&[OnHolders, Kept]);
+    }
+}
+
+#[test]
+fn an_admission_waits_for_witnesses_of_words_and_of_holders() {
+    for (design, seats) in iproduct!([Design::on_words, Design::on_holders], 3..=MAX_SEATS) {
+        replace(design(seats), 0..300).assert_sound(&[Witnessed]);
+        replace(lone_liar(design, seats), 0..300).assert_sound(&[Witnessed]);
     }
 }
 

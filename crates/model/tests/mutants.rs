@@ -26,8 +26,9 @@ mod code {
 }
 
 use check::{
-    Case, Claim, Design, Field, Findings, Vote, agree, back_to_leave, decide, declare, duel, fairness, impose,
-    late_holder, out_at_the_finish, plots, race, release, search, silence, turn, walk, wavering,
+    Case, Claim, Design, Field, Findings, Vote, agree, back_to_leave, decide, declare, duel,
+    fairness, impose, late_holder, out_at_the_finish, plots, race, release, replace, search,
+    silence, turn, walk, wavering,
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -106,6 +107,10 @@ fn runs_of(design: Design) -> impl Fn(Claim) -> Findings {
     move |claim| release(design.only(claim), 0..60_000)
 }
 
+fn a_restart(design: Design) -> impl Fn(Claim) -> Findings {
+    move |claim| replace(design.only(claim), 0..60_000)
+}
+
 fn words(seats: usize, liars: usize) -> impl Fn(Claim) -> Findings {
     runs_of(Design::on_words(seats).liars(liars))
 }
@@ -148,6 +153,9 @@ mutants! {
     deciding_is_enough breaks SettledIsFinal in holders(6, 1);
     heir_skips_streams breaks NoDeadlock in |_| plots::two_restart_in_a_halt();
     any_presence_will_do breaks SettledIsFinal in |_| plots::an_heir_hears_an_old_presence();
+
+    only_decided_frames_need_witnesses breaks FramesHaveWitnesses in a_restart(Design::on_holders(3));
+    one_witness_will_do breaks FramesHaveWitnesses in a_restart(Design::on_holders(6));
 
     jury_under_a_quorum breaks ADropTakesAQuorum in holders(8, 1);
     judges_off_the_jury breaks SettledIsFinal in |_| plots::poor_lines_lack_an_input();

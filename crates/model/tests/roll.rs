@@ -2,7 +2,8 @@
 
 use skidline_model::check::Sight::*;
 use skidline_model::check::{
-    Case, back_to_leave, duel, fairness, fork, leave, out_at_the_finish, search, turn, walk, wavering,
+    Case, back_to_leave, duel, fairness, fork, leave, out_at_the_finish, search, turn, walk,
+    wavering,
 };
 
 #[test]

@@ -18,6 +18,8 @@ pub enum Claim {
     /// No honest game is given a frame otherwise than any was before. That is so on any network against one liar, from four
     /// seats up, and against more unless they and the seats that are out are over half of the members.
     SettledIsFinal,
+    /// When a seat's process is replaced, every quorum has another member that has decided the settled frames with its inputs.
+    FramesHaveWitnesses,
     /// An input is dropped only if every honest juror lacked it, but for one on a jury that is more than a quorum.
     HadCounts,
     /// It takes as many jurors' word as a quorum has, or that of all. So a quorum's honest seats are among them.
@@ -79,6 +81,8 @@ pub enum Sight {
     Removal,
     /// A frame is released that has too few words.
     OnHolders,
+    /// A process is replaced whose inputs are in settled frames, and enough others have those.
+    Witnessed,
     /// A strike has every input count in some frames.
     Kept,
     /// An input is dropped though a juror had it.

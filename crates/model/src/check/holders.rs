@@ -11,6 +11,7 @@ pub mod plots;
 mod process;
 mod signed;
 mod strike;
+mod witnesses;
 mod world;
 
 use std::ops::Range;
@@ -22,6 +23,7 @@ use super::sample::{Run, sample};
 use super::{Claim, Findings, code};
 use dice::Dice;
 use signed::{BASE, Step};
+pub use witnesses::replace;
 use world::{Opening, World};
 
 /// The rules of a race, and what may happen in it.

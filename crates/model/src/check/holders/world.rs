@@ -35,7 +35,7 @@ pub struct Opening {
 struct Settled {
     digest: Digest,
     played: Seats,
-    has_drop: bool,
+    counted: Seats,
     /// The seats whose first lives have settled it, and every seat once a second life has.
     by: Seats,
     height: usize,
@@ -329,8 +329,9 @@ impl World {
             Sight::Readmission,
             roll.active().iter().any(|it| roll.since(it) == Some(frame + 1)),
         );
-        let (digest, played, has_drop) = (roll.digest(), roll.played(), !roll.dropped().is_empty());
-        self.settled.push(Settled { digest, played, has_drop, by, height: process.height });
+        let (digest, played, counted) =
+            (roll.digest(), roll.played(), roll.played() - roll.dropped());
+        self.settled.push(Settled { digest, played, counted, by, height: process.height });
         let unknown = &public.log().strikes[process.log(public).strikes.len()..];
         if unknown.iter().any(|it| self.loss(it).is_some()) {
             self.judge_loss((by, process.height));
@@ -350,7 +351,7 @@ impl World {
     /// The first settled frame that `strike` undoes.
     fn loss(&self, strike: &Strike) -> Option<Loss> {
         let is_undone = |&(frame, it): &(Frame, &Settled)| {
-            is_kept(strike, frame) && it.has_drop
+            is_kept(strike, frame) && it.counted != it.played
                 || frame == strike.after + 1 && !(it.played & strike.out).is_empty()
         };
         let mut frames = (1..).map(|it| BASE + it).zip(&self.settled);
@@ -475,8 +476,31 @@ impl World {
         // The rest must be a quorum, which in a duel they are not.
         let members = log.lineup.members();
         if log.latest(seat) == 0 && members.contains(seat) && members.len() > log.lineup.quorum() {
+            // It is admitted in any case, as it may be beside members that can give no word.
+            self.would_replace(seat);
             self.rule(&admission(seat, 1), Frame::NEVER).admitted[seat] = height;
         }
+    }
+
+    /// Whether a quorum that waits for witnesses would replace the process of `seat`. Fails if that is too soon.
+    pub fn would_replace(&mut self, seat: Seat) -> bool {
+        let (public, lineup) = (&self.public, &self.public.log().lineup);
+        let others = self.processes.iter().filter(|it| it.seat != seat);
+        let votes =
+            |it: &&Process| self.is_voter(it) && it.heir.is_past && it.has_witnesses(public, seat);
+        let is_carried = self.carries(others.clone().filter(votes).count());
+        let last = self.settled.iter().rposition(|it| it.counted.contains(seat));
+        if let Some(last) = last.filter(|_| is_carried && self.opening.liars.len() <= 1) {
+            let witnesses: Seats =
+                others.filter(|it| it.frame() > BASE + last as i32).map(|it| it.seat).collect();
+            let witnesses = (witnesses | public.obliging) & lineup.members();
+            self.run.require(
+                Claim::FramesHaveWitnesses,
+                witnesses.len() > lineup.members().len() - lineup.quorum(),
+            );
+            self.run.note(Sight::Witnessed, true);
+        }
+        is_carried
     }
 
     /// Makes a ruling that a quorum proposes alike. Says whether there was one.
