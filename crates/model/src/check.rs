@@ -3,6 +3,7 @@
 mod calm;
 mod case;
 mod claims;
+mod finish;
 mod holders;
 mod leaving;
 mod log;
@@ -27,6 +28,7 @@ use itertools::Itertools;
 use crate::code;
 pub use case::Case;
 pub use claims::{Claim, Sight};
+pub use finish::finish;
 pub use holders::{Design, late_holder, plots, release, replace, silence};
 pub use leaving::leave;
 pub use loose::fork;
@@ -36,7 +38,7 @@ pub use timed::{Field, agree, decide, declare, impose, race};
 pub use turn::{turn, wavering};
 pub use vote::Vote;
 pub use walk::walk;
-pub use window::{back_to_leave, out_at_the_finish};
+pub use window::time_out;
 
 /// Threads for one check. Tests run several checks at once.
 const THREADS: usize = 4;

@@ -5,22 +5,23 @@
 //! runs of a large one. Both take it that the log is agreed, which is what a [`check::Vote`] checks.
 //! A fourth, [`check::turn`], covers every order of one peer's halts. [`check::release`] samples when frames go to the
 //! game, by a [`check::Design`]: on words alone, or on holders too. [`check::fairness`] and [`check::duel`] sample what a race is rated by.
+//! [`check::replace`] samples when a new process may be admitted.
 //! [`check::leave`] covers when leavers may go, and [`check::fork`] how two cells that no digest has come together.
 //!
 //! The rest have clocks, and a [`check::Field`] with any minority of liars. [`check::agree`] and
 //! [`check::decide`] sample one ruling, and [`check::race`] a stretch of a race.
 //! [`check::impose`] and [`check::declare`] sample what liars can do with the extra delay, and
-//! [`check::out_at_the_finish`] what they can do with the window of a seat that is out.
-//! [`check::back_to_leave`] samples when such a seat comes back only to say that its player has left.
+//! [`check::time_out`] what they can do with the window of a seat that is out.
+//! [`check::finish`] samples whether such a seat keeps its place at the end.
 
 pub mod check;
 
 /// The code under test. `tests/mutants.rs` builds `check` again over a damaged copy of it.
 mod code {
     pub use skidline_sync::wire::{
-        Accord, Agreement, Ballot, Checkpoints, Complaint, Echoes, Evidence, Halt, Halts, History,
-        Holdings, Line, Loose, Observation, Opinion, Progress, Prospect, Roll, Rules, Witness,
-        count, had, holdings, is_firm, prospects,
+        Absentees, Accord, Agreement, Ballot, Checkpoints, Complaint, Echoes, Evidence, Halt,
+        Halts, History, Holdings, Line, Loose, Observation, Opinion, Progress, Prospect, Roll,
+        Rules, Witness, count, had, holdings, is_firm, prospects,
     };
 
     /// Whether to keep a rule of the node's, which the models copy, or to be the mutant without it.

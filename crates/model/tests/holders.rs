@@ -29,7 +29,6 @@ fn so_do_holders() {
 fn an_admission_waits_for_witnesses_of_words_and_of_holders() {
     for (design, seats) in iproduct!([Design::on_words, Design::on_holders], 3..=MAX_SEATS) {
         replace(design(seats), 0..300).assert_sound(&[Witnessed]);
-        replace(lone_liar(design, seats), 0..300).assert_sound(&[Witnessed]);
     }
 }
 

@@ -17,8 +17,8 @@ mod code {
     include!(concat!(env!("OUT_DIR"), "/code.rs"));
     pub use self::holdings::holdings;
     pub use self::roll::{Roll, Rules, SeatState, history::History, prospect::*, verdict::*};
+    pub use self::{absentees::Absentees, forks::Holdings, loose::Loose};
     pub use self::{accord::Accord, agreement::*, checkpoints::*, halts::*, line::*, witness::*};
-    pub use self::{forks::Holdings, loose::Loose};
 
     pub fn keeps(mutant: &str) -> bool {
         !crate::is(mutant)
@@ -26,9 +26,9 @@ mod code {
 }
 
 use check::{
-    Case, Claim, Design, Field, Findings, Vote, agree, back_to_leave, decide, declare, duel,
-    fairness, impose, late_holder, out_at_the_finish, plots, race, release, replace, search,
-    silence, turn, walk, wavering,
+    Case, Claim, Design, Field, Findings, Vote, agree, decide, declare, duel, fairness, finish,
+    impose, late_holder, plots, race, release, replace, search, silence, time_out, turn, walk,
+    wavering,
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -111,6 +111,10 @@ fn a_restart(design: Design) -> impl Fn(Claim) -> Findings {
     move |claim| replace(design.only(claim), 0..60_000)
 }
 
+fn an_end_of(seats: usize) -> impl Fn(Claim) -> Findings {
+    move |claim| finish(seats, Some(claim), 0..20_000)
+}
+
 fn words(seats: usize, liars: usize) -> impl Fn(Claim) -> Findings {
     runs_of(Design::on_words(seats).liars(liars))
 }
@@ -169,16 +173,28 @@ mutants! {
     strike_unnoticed breaks OneRoll in struck_juror;
     no_resumption breaks NoDeadlock in |claim| walk(Case::wild(3).only(claim), 0..100);
 
-    marks_from_before_the_finish breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
-    the_window_runs_from_the_finish breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
-    a_quitter_votes breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
-    a_quorum_must_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(5, 0..5000);
-    a_majority_must_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
-    a_minority_may_miss_it breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(8, 0..5000);
-    leavers_outvote_the_rest breaks OnlyTheQuitterIsLast in |_| out_at_the_finish(5, 0..5000);
-    no_leaver_is_vouched_for breaks OnlyTheQuitterIsLast in |_| back_to_leave(4, 0..5000);
-    a_leave_dates_from_its_mark breaks OnlyTheQuitterIsLast in |_| back_to_leave(4, 0..5000);
-    back_for_the_next_frame_is_in breaks OnlyTheQuitterIsLast in |_| back_to_leave(4, 0..5000);
+    a_quorum_must_miss_it breaks OnlyTheAbsentTimeOut in |_| time_out(5, 0..5000);
+    a_majority_must_miss_it breaks OnlyTheAbsentTimeOut in |_| time_out(8, 0..5000);
+    a_minority_may_miss_it breaks OnlyTheAbsentTimeOut in |_| time_out(8, 0..5000);
+    leavers_outvote_the_rest breaks OnlyTheAbsentTimeOut in |_| time_out(5, 0..5000);
+
+    a_hung_game_countersigns breaks APlaceIsSignedFor in an_end_of(3);
+    a_quitter_countersigns breaks APlaceIsSignedFor in an_end_of(3);
+    any_countersignature_will_do breaks APlaceIsSignedFor in an_end_of(4);
+    a_coasting_kart_has_crossed breaks APlaceIsSignedFor in an_end_of(8);
+    a_no_show_has_driven breaks APlaceIsSignedFor in an_end_of(3);
+    a_return_keeps_a_place breaks APlaceIsSignedFor in an_end_of(3);
+    a_leave_dates_from_its_mark breaks APlaceIsSignedFor in an_end_of(4);
+    back_for_the_next_frame_is_in breaks APlaceIsSignedFor in an_end_of(4);
+    no_time_to_answer breaks OnlyTheAbsentForfeit in an_end_of(3);
+    a_liar_names_who_forfeits breaks OnlyTheAbsentForfeit in an_end_of(8);
+    a_liar_dates_a_forfeit breaks OnlyTheAbsentForfeit in an_end_of(4);
+    giving_up_forfeits breaks OnlyTheAbsentForfeit in an_end_of(4);
+    a_finisher_is_awaited breaks TheFinishComes in an_end_of(4);
+    a_return_is_never_driven breaks TheFinishComes in an_end_of(2);
+    the_heard_are_awaited_for_ever breaks TheFinishComes in an_end_of(3);
+    the_dead_get_a_second_window breaks TheFinishComes in an_end_of(8);
+    the_removed_are_awaited breaks OnlyTheAbsentForfeit in an_end_of(8);
 
     reach_without_delay breaks HadCounts in |claim| walk(Case::wild(3).with_extra_delays().only(claim), 0..3000);
     one_juror_makes_a_gap breaks NoDelayImposed in a_good_line(8, 1);
@@ -275,7 +291,9 @@ fn the_copy_is_sound_without_them() {
     damaged("nothing", wavering).assert_sound(&[]);
     damaged("nothing", || fairness(8, 0..500)).assert_sound(&[]);
     damaged("nothing", || duel(0..500)).assert_sound(&[]);
-    damaged("nothing", || out_at_the_finish(8, 0..50)).assert_sound(&[]);
+    damaged("nothing", || time_out(8, 0..50)).assert_sound(&[]);
+    damaged("nothing", || finish(8, None, 0..500)).assert_sound(&[]);
+    damaged("nothing", || replace(Design::on_holders(3), 0..300)).assert_sound(&[]);
     damaged("nothing", || release(Design::on_holders(6).liars(1), 0..500)).assert_sound(&[]);
     damaged("nothing", || agree(Field::of(8).liars(3), 0..500)).assert_sound(&[]);
     damaged("nothing", || decide(Field::of(8).liars(3), 0..500)).assert_sound(&[]);

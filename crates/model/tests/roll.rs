@@ -2,8 +2,7 @@
 
 use skidline_model::check::Sight::*;
 use skidline_model::check::{
-    Case, back_to_leave, duel, fairness, fork, leave, out_at_the_finish, search, turn, walk,
-    wavering,
+    Case, duel, fairness, finish, fork, leave, search, time_out, turn, walk, wavering,
 };
 
 #[test]
@@ -80,14 +79,20 @@ fn a_duel_stops_near_its_standings_and_only_for_a_liar() {
 }
 
 #[test]
-fn liars_neither_keep_a_quitter_nor_remove_a_seat_that_stays() {
-    (3..=12).for_each(|seats| out_at_the_finish(seats, 0..500).assert_sound(&[Removal]));
+fn liars_neither_keep_a_seat_that_has_gone_nor_time_out_one_that_stays() {
+    (3..=12).for_each(|seats| time_out(seats, 0..500).assert_sound(&[Removal]));
 }
 
 #[test]
-fn a_quitter_that_comes_back_to_say_so_is_last_whenever_that_is() {
-    (3..=12)
-        .for_each(|seats| back_to_leave(seats, 0..300).assert_sound(&[Readmission, Resumption]));
+fn a_seat_that_was_out_keeps_its_place_just_if_its_player_signs_for_it_in_time() {
+    for seats in 3..=12 {
+        finish(seats, None, 0..3000).assert_sound(&[Readmission, Countersignature, Removal]);
+    }
+}
+
+#[test]
+fn a_duel_waits_for_no_countersignature() {
+    finish(2, None, 0..300).assert_sound(&[]);
 }
 
 #[test]

@@ -48,8 +48,14 @@ pub enum Claim {
     LiarsEraseNoStandings,
     /// A duel comes to no checkpoint that is over two intervals past its standings.
     StandingsAreFresh,
-    /// A seat that is out at the last frame is removed if its player has quit, and only then.
-    OnlyTheQuitterIsLast,
+    /// The roll times out a seat that has gone, and none that stays.
+    OnlyTheAbsentTimeOut,
+    /// A seat that nobody drove in the last frame keeps its place only if its player was there, and has signed for it.
+    APlaceIsSignedFor,
+    /// The finish removes only such a seat, from a frame in which it was put out, and none that is back in time or may have given up.
+    OnlyTheAbsentForfeit,
+    /// It waits for no other seat, and for each of those no longer than its answer or its window takes.
+    TheFinishComes,
     /// Once the liar is silent and all else is delivered, the race goes on for everyone.
     NoDeadlock,
     /// No minority can make a seat on a good line take an extra delay, beyond a loner's for its true distance, or put it on probation.
@@ -106,6 +112,8 @@ pub enum Sight {
     Debt,
     /// A declared delay brings a deadline forward.
     ShorterDeadline,
+    /// A seat that was out at the last frame keeps its place.
+    Countersignature,
     /// A sheet is answered, and the answer makes a proof.
     Proof,
 }

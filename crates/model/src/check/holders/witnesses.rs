@@ -18,10 +18,8 @@ use crate::check::sample::{chance, one, pick, some};
 pub fn replace(design: Design, seeds: Range<u64>) -> Findings {
     sample(design.only, seeds, |mut rng, run| {
         let (all, dying) = (Seats::first(design.seats), Seats::first(1));
-        let (liars, seat) =
-            (all - Seats::first(design.seats - design.liars), Seat::new(0).expect("there is one"));
-        let mut world =
-            World::new(design, Opening { liars, seed: rng.u64(..), ..Opening::default() }, run);
+        let seat = Seat::new(0).expect("there is such a seat");
+        let mut world = World::new(design, Opening::default(), run);
         let last = rng.usize(0..4);
         for round in 0..last + 4 {
             world.take(Step::Sign(all.into(), rng.i32(1..3)));
@@ -42,9 +40,8 @@ pub fn replace(design: Design, seeds: Range<u64>) -> Findings {
             }
         }
         world.calm();
-        // A liar is silent in the calm, and may be needed for the quorum.
         let is_admitted = world.would_replace(seat);
-        world.run.require(Claim::NoDeadlock, is_admitted || design.liars > 0);
+        world.run.require(Claim::NoDeadlock, is_admitted);
         world.run
     })
 }

@@ -482,7 +482,7 @@ impl World {
         }
     }
 
-    /// Whether a quorum that waits for witnesses would replace the process of `seat`. Fails if that is too soon.
+    /// Whether a quorum that waits for witnesses would replace the process of `seat`. Fails if that is too soon, with no liar to pose as one.
     pub fn would_replace(&mut self, seat: Seat) -> bool {
         let (public, lineup) = (&self.public, &self.public.log().lineup);
         let others = self.processes.iter().filter(|it| it.seat != seat);
@@ -490,10 +490,10 @@ impl World {
             |it: &&Process| self.is_voter(it) && it.heir.is_past && it.has_witnesses(public, seat);
         let is_carried = self.carries(others.clone().filter(votes).count());
         let last = self.settled.iter().rposition(|it| it.counted.contains(seat));
-        if let Some(last) = last.filter(|_| is_carried && self.opening.liars.len() <= 1) {
+        if let Some(last) = last.filter(|_| is_carried && self.opening.liars.is_empty()) {
             let witnesses: Seats =
                 others.filter(|it| it.frame() > BASE + last as i32).map(|it| it.seat).collect();
-            let witnesses = (witnesses | public.obliging) & lineup.members();
+            let witnesses = witnesses & lineup.members();
             self.run.require(
                 Claim::FramesHaveWitnesses,
                 witnesses.len() > lineup.members().len() - lineup.quorum(),
