@@ -359,16 +359,17 @@ static class Misuse
             mayGoOn.WaitOne();
         };
         isInItsTransport.WaitOne();
-        var told = new BlockingCollection<Code>();
+        var told = new ConcurrentQueue<Code>();
         for (var caller = 0; caller < 2; caller++)
             new Thread(() =>
             {
-                try { parties[0].Dispose(); told.Add(Code.Ok); }
-                catch (SkidlineException error) { told.Add(error.Code); }
+                try { parties[0].Dispose(); told.Enqueue(Code.Ok); }
+                catch (SkidlineException error) { told.Enqueue(error.Code); }
             }) { IsBackground = true }.Start();
-        Expect(told.Take() == Code.Busy);
+        while (told.IsEmpty) Thread.Sleep(1);
         mayGoOn.Set();
-        Expect(told.Take() == Code.Ok);
+        while (told.Count < 2) Thread.Sleep(1);
+        Expect(told.ToArray()[0] == Code.Busy && told.ToArray()[1] == Code.Ok);
         Pipe.OnSend = null;
         foreach (var party in parties) party.Dispose();
     }

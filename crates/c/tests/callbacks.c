@@ -139,6 +139,10 @@ static void wait_for_leavers(void *has_waited, void *state, int32_t frame, const
     *(bool *)has_waited = true;
 }
 
+static bool later_ranking(void *user, const void *state, uint8_t *seats) {
+    return ranking(user, state, seats) && *(const uint8_t *)state >= 120;
+}
+
 static void *free_peer(void *peer) {
     EXPECT(OK, skidline_peer_free(*(SkidlinePeer *)peer));
     return NULL;
@@ -149,14 +153,17 @@ static void a_game_whose_free_blocks_does_not_wait_for_itself(void) {
     SkidlinePeer peers[2];
     for (int seat = 0; seat < 2; seat++) {
         SkidlineGame game = GAME;
-        game.details = NULL;
+        game.details = NULL, game.ranking = later_ranking;
         if (seat == 0) game.user = &has_waited, game.step = wait_for_leavers;
         SkidlineOptions options = {.key_path = seat ? "1.key" : "0.key", .roster_path = "roster.json", .data_path = seat ? "1" : "0"};
         EXPECT(OK, skidline_peer_join(&game, &options, &peers[seat]));
     }
+    SkidlineRefresh refreshed = {.done = false};
+    for (uint8_t state; !has_waited; nanosleep(&(struct timespec){.tv_nsec = 8000000}, NULL))
+        for (int seat = 0; seat < 2; seat++) EXPECT(OK, skidline_peer_refresh(peers[seat], 0, NULL, &state, 1, &refreshed));
+    has_waited = false;
     pthread_t thread;
     expect(pthread_create(&thread, NULL, free_peer, &peers[0]) == 0, "a thread");
-    SkidlineRefresh refreshed = {.done = false};
     for (uint8_t state; !refreshed.done; nanosleep(&(struct timespec){.tv_nsec = 8000000}, NULL))
         EXPECT(OK, skidline_peer_refresh(peers[1], 0, NULL, &state, 1, &refreshed));
     expect(pthread_join(thread, NULL) == 0 && has_waited, "its physics ran as it left");

@@ -86,7 +86,14 @@ fn run(command: &mut Command) {
 
 /// Builds the libraries, and gives their folder. Cargo builds only Rust libraries for a test.
 fn libraries() -> PathBuf {
-    run(Command::new(env!("CARGO")).args(["build", "--quiet", "-p", "skidline-c"]));
+    let mut cargo = Command::new(env!("CARGO"));
+    // Ring's build script watches what cargo tells a test of its package, so all above it would be compiled again, beside the races.
+    let is_told =
+        |name: &String| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+    for name in std::env::vars_os().filter_map(|it| it.0.into_string().ok()).filter(is_told) {
+        cargo.env_remove(name);
+    }
+    run(cargo.args(["build", "--quiet", "-p", "skidline-c"]));
     Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("debug")
 }
 
