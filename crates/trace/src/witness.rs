@@ -70,6 +70,14 @@ impl<G: Game> Game for Witness<G> {
         self.game.save(state, out);
     }
 
+    fn save_for(&self, protocol: u32, state: &G::State, out: &mut Vec<u8>) {
+        self.game.save_for(protocol, state, out);
+    }
+
+    fn save_effects(&self, state: &G::State, out: &mut Vec<u8>) {
+        self.game.save_effects(state, out);
+    }
+
     fn load(&self, bytes: &[u8]) -> Option<G::State> {
         self.game.load(bytes)
     }
