@@ -8,6 +8,7 @@ mod hangs;
 mod inputs;
 mod leavers;
 mod pace;
+mod places;
 mod proofs;
 mod rejoin;
 mod removals;

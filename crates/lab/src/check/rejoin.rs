@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use skidline_sync::{Certified, Frame, Seat, Why};
 
-use super::{Found, certificates, hangs, removals};
+use super::{Found, certificates, hangs, places, removals};
 use crate::evidence::{
     Evidence, Moment, RULING, SECOND, Spans, TWO_SECONDS, Timeliness, Us, frames, us,
 };
@@ -22,7 +22,10 @@ pub fn check(race: &Evidence, found: &mut Found) {
     for seat in race.seats - race.liars {
         match race.rulings.removals().find(|removal| removal.seat == seat) {
             Some(removal) => removals::removed_are_told(race, removal, found),
-            None => removals::gone_are_removed(race, scenario, seat, found),
+            None => {
+                removals::gone_are_removed(race, scenario, seat, found);
+                places::check(race, scenario, seat, found);
+            }
         }
         hangs::check(race, scenario, seat, found);
         races_again(race, scenario, seat, found);

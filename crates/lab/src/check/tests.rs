@@ -2,6 +2,7 @@
 
 mod hangs;
 mod known;
+mod places;
 
 use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, PerSeat, Seats, Why};
 
