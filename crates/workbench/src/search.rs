@@ -14,7 +14,7 @@ use skidline_lab::check::Verdict;
 use skidline_lab::plan::Plan;
 use skidline_lab::record::{BadFile, race_name};
 use skidline_lab::report::Report;
-use skidline_lab::search::{plan_among, responsive, shrink, wide_plan};
+use skidline_lab::search::{ending_plan, plan_among, responsive, shrink, wide_plan};
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{RunError, run_many, run_one};
 use skidline_lab::trace::Outcome;
@@ -40,6 +40,9 @@ pub struct SearchArgs {
     /// Draws other races: of 2 to 12 seats, with sticks, busy buttons, more leaves and hung games, and lies of one word.
     #[arg(long)]
     wide: bool,
+    /// Draws races in which a seat is out at the finish, for good or not, and a second fault comes just then.
+    #[arg(long, conflicts_with_all = ["wide", "adversary"])]
+    endings: bool,
     /// Gives every race the input delay and rollback of `Config::responsive`: 0 and 8 frames.
     // It looks for faults that only deep rollbacks have. It is off since that is not the default `Config`. Turn it on
     // for a game that uses the preset. See `journal/responsive.md`.
@@ -65,7 +68,11 @@ pub struct SearchArgs {
 
 pub fn search<G: Playable>(args: SearchArgs) -> Result<ExitCode> {
     let (races, out) = (args.races.get(), args.out.as_deref());
-    let draw = if args.wide { wide_plan } else { plan_among };
+    let draw = match args {
+        SearchArgs { wide: true, .. } => wide_plan,
+        SearchArgs { endings: true, .. } => ending_plan,
+        _ => plan_among,
+    };
     let plan_of = |race| {
         let plan = draw(args.seats.map(usize::from), Seed(args.seed), race);
         if args.responsive { responsive(plan) } else { plan }.playing::<G>()

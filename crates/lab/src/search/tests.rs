@@ -1,5 +1,9 @@
+use std::collections::BTreeSet;
+
 use super::*;
+use crate::report::Report;
 use crate::scenario::{Fault, FaultKind, Lie, Onset};
+use crate::sim::run_many;
 
 fn drawn() -> impl Iterator<Item = Scenario> {
     (0..2000).map(|index| plan(Seed(1), index).scenario)
@@ -65,4 +69,20 @@ fn the_wide_search_draws_what_the_usual_one_does_not() {
     assert!(
         faults().flat_map(|it| &it.rules).flat_map(|it| &it.edits).any(|it| it.field == "fair")
     );
+}
+
+#[test]
+fn a_drawn_ending_removes_the_seat_that_is_gone_and_keeps_the_one_that_is_back() {
+    let plan_of = |index| ending_plan(None, Seed(1), index);
+    let mut judged = BTreeSet::new();
+    let judge = |index, report: &Report| {
+        let scenario = plan_of(index).scenario;
+        assert_eq!(Scenario::parse(&scenario.to_toml()).as_ref(), Ok(&scenario));
+        let Some(statement) = &report.statement else { return };
+        let gone = scenario.faults[0].seats.filter(|_| scenario.name != "returns");
+        assert_eq!(statement.removed, Vec::from_iter(gone), "race {index}");
+        judged.insert(scenario.name);
+    };
+    run_many(24, plan_of, None, judge).unwrap();
+    assert_eq!(judged.len(), 3);
 }
