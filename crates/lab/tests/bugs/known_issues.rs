@@ -54,10 +54,6 @@ macro_rules! known {
 known! {
     a_date_that_is_set_beside_a_death_costs_no_result, "known issue R423":
         "a-death-and-a-date-that-is-set" => ResultFor(&[1]);
-    a_dead_seat_among_few_is_last_though_a_liar_calls_it_heard, "known issue W46":
-        "a-death-and-a-liar-among-four" => Last(3);
-    a_game_that_hangs_in_a_cut_across_the_finish_is_last, "known issue R1005":
-        "back-long-after-the-finish-with-a-hung-game" => Removes(3);
     a_removed_seat_that_is_launched_again_after_the_result_is_told, "known issue R1007":
         "a-removed-seat-is-launched-after-the-result" => OverWithin(40);
     liars_and_a_cut_give_no_second_result, "known issue X1":
@@ -112,18 +108,11 @@ known! {
     a_quit_while_out_and_a_death_at_the_finish_cost_three_no_result, "known issue R3":
         "quits-while-out-and-a-crash-at-the-finish" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
-        "a-clock-jump-and-a-long-window" => ResultFor(&[0]),
         "a-death-and-three-clocks-that-jump" => NotFlagged(IS_NOT_REMOVED);
     a_hung_game_and_a_restart_cost_four_no_result, "known issue R842":
         "a-hang-and-a-restart" => NotFlagged(IS_NOT_REMOVED);
     a_hung_game_and_a_restart_after_the_finish_cost_three_no_result, "known issue R842":
         "a-hang-and-a-restart-after-the-finish" => ResultFor(&[1]);
-    a_hung_game_is_last_though_another_seat_restarts_after_the_finish, "known issue R271":
-        "a-hung-game-forfeits-beside-a-restart" => Removes(2);
-    a_hung_game_is_last_though_a_rival_has_a_hitch_at_the_line, "known issue R271":
-        "a-hung-game-and-a-rivals-hitch" => Removes(2);
-    a_hung_game_is_last_though_its_line_is_cut_for_a_little_at_the_finish, "known issue R1005":
-        "a-hung-game-and-a-short-cut-at-the-line" => Removes(2);
     a_restart_beside_a_liar_of_four_costs_no_result, "known issue R22":
         "restart-beside-a-liar-of-four" => ResultFor(&[0]);
     a_liar_whose_word_a_new_process_cannot_match_costs_no_result, "known issue R22":

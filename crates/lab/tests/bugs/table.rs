@@ -41,6 +41,13 @@ impl Row {
 const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7];
 
 pub const ROWS: &[Row] = &[
+    // A seat that was out at the finish keeps its place only by its own countersignature.
+    row("W46", "a-death-and-a-liar-among-four", &[Removes(3), Last(3)]),
+    row("R271", "a-hung-game-forfeits-beside-a-restart", &[Removes(2), Last(2)]),
+    row("R271", "a-hung-game-and-a-rivals-hitch", &[Removes(2), Last(2)]),
+    row("R1005", "a-hung-game-and-a-short-cut-at-the-line", &[Removes(2), Last(2)]),
+    row("R1005", "back-long-after-the-finish-with-a-hung-game", &[Removes(3), Last(3)]),
+    row("R1005", "back-in-time-with-a-big-state", &[Keeps(&[2]), ResultFor(&[0, 1, 3])]),
     // No place rests on one peer's word, or on one peer's state.
     row("W205", "quits-while-out-beside-a-liar", &[Removes(1), Last(1)]),
     row("W205", "quits-while-out-beside-a-liar-of-twelve", &[Removes(11), Last(11)]),
@@ -449,6 +456,7 @@ pub const ROWS: &[Row] = &[
     row("C4", "deaf-quorum-of-three", &[]),
     row("C4", "back-behind-a-full-uplink", &[]),
     row("C4", "crash-in-a-longer-standstill", &[]),
+    row("R600", "a-clock-jump-and-a-long-window", &[ResultFor(&[0])]),
     row("R600", "three-pauses-and-a-crash", &[ResultFor(&[0])]),
     row("C4", "launched-again-after-giving-up", &[NobodyRemoved]),
     row("C4", "delayed-and-then-paused", &[]),
