@@ -1,4 +1,4 @@
-//! Which pair of addresses a link between two native ends sends on.
+//! Which pair of addresses a link sends on.
 //!
 //! `str0m`'s ICE finds the pairs and signs a check for each. But it would check them all for ever, and stay on a dead
 //! one for minutes. So its checks pass through here, where most are held back, and each pair's last is kept to send
@@ -40,6 +40,8 @@ pub struct Paths {
     /// Both ends' candidates, and whether each is at a relay.
     candidates: BTreeMap<SocketAddr, bool>,
     chosen: Option<Ends>,
+    /// ICE's own choice, if the other end goes by that. It is left only while it does not answer.
+    nominated: Option<Ends>,
     /// When the link will be in doubt, unless more is heard.
     trusted_until: Time,
     /// When the race last accepted a datagram, and whether that said that its sender hears nothing.
@@ -62,9 +64,18 @@ struct Pair {
 
 impl Paths {
     pub fn new(now: Time) -> Paths {
-        let (pairs, candidates, chosen, accepted) = Default::default();
+        let (pairs, candidates, chosen, nominated, accepted) = Default::default();
         let trusted_until = now + SILENCE.1;
-        Paths { pairs, candidates, chosen, trusted_until, accepted, round_at: now, rounds: ROUNDS }
+        Paths {
+            pairs,
+            candidates,
+            chosen,
+            nominated,
+            trusted_until,
+            accepted,
+            round_at: now,
+            rounds: ROUNDS,
+        }
     }
 
     pub fn chosen(&self) -> Option<Ends> {
@@ -89,6 +100,14 @@ impl Paths {
 
     pub fn handle_candidate(&mut self, candidate: &Candidate) {
         self.candidates.insert(candidate.addr(), candidate.kind() == CandidateKind::Relayed);
+    }
+
+    /// ICE would send on this pair, to a browser.
+    pub fn handle_nomination(&mut self, ends: Ends) {
+        if self.nominated != Some(ends) {
+            self.chosen = Some(ends).filter(|it| self.pairs.contains_key(it));
+            self.nominated = self.chosen;
+        }
     }
 
     /// Something has come on the data channel.
@@ -177,8 +196,12 @@ impl Paths {
     fn choose(&mut self, now: Time) {
         let is_lost = self.is_lost(now);
         let sound = self.pairs.iter().filter(|(_, it)| it.has_just_answered(now));
-        let Some(best) = sound.map(|it| *it.0).min_by_key(|&it| self.cost(it)) else { return };
-        if is_lost || self.chosen.is_none_or(|it| self.cost(best) < self.cost(it)) {
+        let rank = |it| match self.nominated {
+            Some(nominated) if it == nominated => Duration::ZERO,
+            _ => self.cost(it),
+        };
+        let Some(best) = sound.map(|it| *it.0).min_by_key(|&it| rank(it)) else { return };
+        if is_lost || self.chosen.is_none_or(|it| rank(best) < rank(it)) {
             tracing::debug!(target: "skidline", from = %best.0, to = %best.1, "a link takes a path");
             self.chosen = Some(best);
         }

@@ -246,12 +246,14 @@ impl Server {
 /// Gives the relay back, which would else count against the player's quota for minutes.
 impl Drop for Server {
     fn drop(&mut self) {
-        // The client spaces its requests out.
-        let later = self.time() + ASK / 2;
+        let now = self.time();
         if let Some(Relay { client, .. }) = &mut self.relay
-            && client.delete(later).is_ok()
+            && client.delete(now).is_ok()
         {
-            let _ = run(client, &self.socket, later);
+            // The client spaces its requests out, and nobody will be there to repeat this one.
+            for tenth in 1..=10 {
+                let _ = run(client, &self.socket, now + Duration::from_millis(100) * tenth);
+            }
         }
     }
 }
