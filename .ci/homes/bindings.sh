@@ -1,6 +1,6 @@
 # The tests of .ci/nat for games in C and C#. Player N is `pN`, on `pcN`, in C if N is odd.
 
-binding_tests=(league_in_c party_in_c)
+worlds+=([league_in_c]=50 [party_in_c]=40)
 
 # Against the library that is beside `$skidline`.
 build_bindings() {

@@ -1,7 +1,8 @@
 # The tests of .ci/nat for races over ICE: a league's, and a link's. Player N is `pN`, on `pcN`.
 
-ice_tests=(league_of_eight league_down ice_cones ice_symmetric ice_lossy ice_again ice_outage ice_forgotten new_address other_interface
-    relays_die ice_throttled expired_login ipv6_alone no_udp ice_hidden hidden_by_link)
+worlds+=([league_of_eight]=35 [league_down]=40 [ice_cones]=30 [ice_symmetric]=40 [ice_lossy]=30 [ice_again]=40 [ice_outage]=35 [ice_forgotten]=35
+    [new_address]=40 [other_interface]=35 [relays_die]=45 [ice_throttled]=15 [expired_login]=20 [ipv6_alone]=30 [no_udp]=35 [ice_hidden]=25
+    [hidden_by_link]=25)
 
 # ---- A league that is given nothing but its relays, and so introduces the seats itself.
 
@@ -26,12 +27,12 @@ start_league() {
     until_true "the league listens" inside net bash -c "ss -Htln 'sport = 8420' | grep -q ."
 }
 
-# queue N FLAG...
-queue() { player "pc$1" "p$1" join --league "http://${league_at:-$RELAY_IP}:8420" --league-cert "$dir/relay.pem" "${@:2}"; }
+# enter N FLAG...
+enter() { player "pc$1" "p$1" join --league "http://${league_at:-$RELAY_IP}:8420" --league-cert "$dir/relay.pem" "${@:2}"; }
 
 # Those who have not queued yet do so, and soon all race with every link up.
 all_race() {
-    for n in $seats; do [ -e "$dir/p$n.pid" ] || queue $n "$@"; done
+    for n in $seats; do [ -e "$dir/p$n.pid" ] || enter $n "$@"; done
     for n in $seats; do says p$n "Racing: $(($(wc -w <<<"$seats") - 1)) links by WebRTC"; done
 }
 
@@ -65,12 +66,12 @@ now_says() {
 # Six ordinary routers and two symmetric ones. One player hides, and one crashes and rejoins.
 league_of_eight() {
     league 20 cone cone cone cone cone cone symmetric symmetric
-    queue 6 --relay-only
+    enter 6 --relay-only
     all_race
     now_says p6 '\(7 relayed\)'
     crash p7
     says p1 "p7 dropped out"
-    queue 7
+    enter 7
     says p1 "p7 came back"
     counted
 }
@@ -84,7 +85,7 @@ league_down() {
         sleep 2
         crash p$n
         says p1 "p$n dropped out"
-        queue $n
+        enter $n
         says p1 "p$n came back"
         says p$n "Racing: 2 links by WebRTC"
     done
@@ -115,7 +116,7 @@ ice_symmetric() {
     says p2 "p1 dropped out"
     crash p3
     says p2 "p3 dropped out"
-    queue 3
+    enter 3
     says p2 "p3 came back"
     counted 5 "; removed [0-7]"
 }
@@ -129,7 +130,7 @@ ice_lossy() {
     until_true "the race goes direct" inside router2 bash -c 'nft list chain ip home through | grep -E "packets [0-9]{3}"'
     crash p1
     says p2 "p1 dropped out"
-    queue 1
+    enter 1
     says p2 "p1 came back"
     counted
 }
@@ -143,7 +144,7 @@ ice_again() {
     crash p3
     : >"$dir/p1.log"
     says p1 "p3 dropped out"
-    queue 3
+    enter 3
     says p1 "p3 came back"
     local races=("$dir"/pc1/league-*/*/call.json)
     [ ${#races[@]} = 2 ]
@@ -153,7 +154,7 @@ ice_again() {
 # A player who races through the relays is cut off for 7 s.
 ice_outage() {
     league 25 cone cone cone
-    queue 1 --relay-only
+    enter 1 --relay-only
     all_race
     rule 1 drop
     sleep 7
@@ -217,8 +218,8 @@ relays_die() {
 # The relays take less than a hidden player sends, who is told so.
 ice_throttled() {
     turn_limits='--max-bps 5000' league 40 cone cone cone cone
-    queue 1 --relay-only
-    for n in 2 3 4; do queue $n; done
+    enter 1 --relay-only
+    for n in 2 3 4; do enter $n; done
     says p1 "^warning: the relay turn:.* throttles this seat"
     for n in $seats; do power_off pc$n; done
     grep -m1 "throttles this seat" "$dir/p1.log" >"$dir/results"
@@ -228,11 +229,11 @@ ice_throttled() {
 ipv6_alone() {
     league 20 ipv6 cone symmetric
     local on_ipv6='[2001:db8::1]'
-    league_at=$on_ipv6 queue 1
+    league_at=$on_ipv6 enter 1
     all_race
     crash p1
     says p2 "p1 dropped out"
-    league_at=$on_ipv6 queue 1
+    league_at=$on_ipv6 enter 1
     counted
 }
 
@@ -287,11 +288,11 @@ has_hidden() {
 ice_hidden() {
     league 12 cone cone cone
     watch_the_hider
-    queue 2 --relay-only
+    enter 2 --relay-only
     all_race
     crash p2
     says p1 "p2 dropped out"
-    queue 2 --relay-only
+    enter 2 --relay-only
     counted
     has_hidden
 }

@@ -1,6 +1,7 @@
-# The tests of .ci/nat for a ticket's race, over iroh.
+# The worlds of .ci/nat for a ticket's race, over iroh.
 
-iroh_tests=(cones symmetric lossy lossy_direct spoiled_punch unseen offline unread again hidden outage forgotten throttled no_path deserted)
+worlds+=([cones]=30 [symmetric]=40 [lossy]=35 [lossy_direct]=35 [spoiled_punch]=30 [unseen]=25 [moved]=35 [host_moved]=25 [offline]=20
+    [unread]=15 [again]=40 [hidden]=20 [outage]=35 [forgotten]=35 [throttled]=15 [no_path]=20 [deserted]=80)
 
 # Holes are punched between two ordinary routers. When that path dies the relay takes over.
 cones() {
@@ -11,9 +12,10 @@ cones() {
     join pc2 bob
     says ann "7 links direct"
     says bob "7 links direct"
+    # She tells of each change once, so the log is emptied before the cut.
+    : >"$dir/ann.log"
     inside router1 nft add rule ip home through ip saddr 198.51.100.12 drop
     inside router1 nft add rule ip home through ip daddr 198.51.100.12 drop
-    : >"$dir/ann.log"
     says ann "2 links direct, 5 relayed"
     agree 8 "" pc1 pc2
 }
@@ -46,7 +48,7 @@ lose_packets() {
 }
 
 # Lines that lose packets, one router of each kind, and a host that crashes and rejoins.
-# `lossy_direct` has its holes punched before the loss begins.
+# In `lossy_direct` the holes are punched before the loss begins.
 lossy() {
     internet
     home 1 cone
@@ -57,8 +59,10 @@ lossy() {
     join pc2 bob
     join pc3 cy
     says bob "Racing"
-    says bob "Racing: [4-7] links direct"
-    [ $# = 0 ] || lose_packets
+    if [ $# = 1 ]; then
+        says bob "Racing: [4-7] links direct"
+        lose_packets
+    fi
     sleep 2
     crash ann
     says bob "ann dropped out"
@@ -70,7 +74,7 @@ lossy() {
 
 lossy_direct() { lossy direct; }
 
-# The first punches are lost, and then the line is good. The links come off the relay before the race ends.
+# The first punches are lost, and then the line is good.
 spoiled_punch() {
     internet
     for n in 1 2; do home $n cone; done
@@ -80,22 +84,37 @@ spoiled_punch() {
     says bob "Racing: [0-6] links direct"
     sleep 12
     inside router1 nft flush chain ip home through
+    says bob "7 links direct"
     agree 8 "" pc1 pc2
-    grep "7 links direct" "$dir/bob.log"
 }
 
-# The relay's first answers are lost, so that one home does not learn its public address. Then the line is good.
+# The relay's first answers to a home are lost, so at first that has no public address to offer.
 unseen() {
     internet
     for n in 1 2; do home $n cone; done
     inside router2 nft insert rule ip home through ip saddr $RELAY_IP meta l4proto udp drop
-    host pc1 ann --players 2 --seconds 14 "${via_relay[@]}"
+    host pc1 ann --players 2 --seconds 18 "${via_relay[@]}"
     join pc2 bob
-    says bob "You have seat"
+    says bob "Racing: [0-6] links direct"
     sleep 4
     inside router2 nft flush chain ip home through
+    says bob "7 links direct"
     agree 8 "" pc1 pc2
-    grep "7 links direct" "$dir/bob.log"
+}
+
+# One player's computer gets a new address. Another is sent a stranger's hello, whose `min_ack_delay` is a second.
+moved() {
+    internet
+    for n in 1 2 3; do home $n cone; done
+    host pc1 ann --players 3 --seconds 25 "${via_relay[@]}"
+    join pc2 bob
+    join pc3 cy
+    says bob "7 links direct"
+    inside pc2 ip -batch - <<<$'address flush dev eth\naddress add 192.168.2.3/24 dev eth\nroute add default via 192.168.2.1'
+    local port
+    port=$(inside pc3 ss -4Huanp | sed -n "s/.* 0.0.0.0:\([0-9]*\) .*pid=$(cat "$dir/cy.pid"),.*/\1/p")
+    inside pc3 bash -ec "exec 3<>/dev/udp/127.0.0.1/$port; cat .ci/odd-hello.bin >&3; timeout 50 head -c 1 <&3 >/dev/null"
+    agree 8 "" pc1 pc2 pc3
 }
 
 # No relay and no internet, with everyone on one computer. Latecomers and bad tickets are told why.
@@ -128,16 +147,19 @@ unread() {
     agree 8 "" pc
 }
 
-# Two races with one ticket. One guest stays, and crashes in the second. One leaves, and another comes.
+# Two races with one ticket. One guest stays, and crashes in the second. One leaves, and the host starts with another.
 again() {
     internet
     for n in 1 2; do home $n cone; done
-    host pc1 ann --players 3 --seconds 12 --races 2 "${via_relay[@]}"
+    mkfifo "$dir/keyboard"
+    keyboard=$dir/keyboard host pc1 ann --players 3 --seconds 12 --races 2 "${via_relay[@]}"
     join pc2 bob --races 2
     join pc2 cy
     until_true "cy has left" has_ended cy
     says cy "Result verified"
     join pc2 di
+    says di "In the lobby: ann, (bob, di|di, bob)"
+    echo >"$dir/keyboard"
     says di "Racing"
     sleep 1
     crash bob
@@ -217,16 +239,23 @@ throttled() {
     grep "$told" "$dir/bob.log" >"$dir/results"
 }
 
+# The host's computer gets a new address. It has the bots and the link's server, and there is no relay.
+host_moved() {
+    office
+    mkdir "$dir/page"
+    touch "$dir/page/index.html"
+    host pc1 ann --players 5 --seconds 15 --no-relay --page "$dir/page"
+    says ann "#race="
+    for name in b c d e; do player pc2 $name join "$(grep -o 'http.*#race=.*' "$dir/ann.log")"; done
+    for name in b c d e; do says $name "Racing: 7 links"; done
+    inside pc1 ip -batch - <<<$'address flush dev eth\naddress add 192.168.1.9/24 dev eth'
+    for name in ann b c d e; do says $name "Result verified"; done
+    agree 8 "" pc1 pc2
+}
+
 # Two guests of a LAN reach the host but not each other. Both are told, and the others pass on what they send.
 no_path() {
-    machine switch
-    inside switch ip link add name core up type bridge
-    for n in 1 2 3; do
-        machine pc$n
-        cable pc$n eth switch port$n
-        inside switch ip link set port$n master core
-        inside pc$n ip address add 192.168.1.$n/24 dev eth
-    done
+    office
     for n in 2 3; do inside switch ip link set port$n type bridge_slave isolated on; done
     host pc1 ann --players 3 --seconds 12 --no-relay
     join pc2 bob
@@ -239,7 +268,7 @@ no_path() {
 # A program of another build is told so. Then half of the seats are switched off, and a player leaves with a record.
 deserted() {
     lan
-    host pc ann --players 8 --seconds 60 --no-relay
+    host pc ann --players 8 --seconds 60 --no-relay --trace
     mkdir "$dir/newer"
     cp "$skidline" "$dir/newer"
     LC_ALL=C sed 's/karts [0-9]/karts X/g' "$skidline-online" >"$dir/newer/skidline-online"
@@ -249,8 +278,9 @@ deserted() {
     for name in b c d e f g h; do join pc $name; done
     says ann "Racing"
     sleep 4
+    until_true "a checkpoint is certified" grep -rq '"checkpoint"' "$dir/pc" --include=seat-0.jsonl
     for name in e f g h; do crash $name; done
-    says ann "Waiting for 4 players"
+    says ann "Too few in touch without 4 players"
     for name in ann b c d; do kill -INT "$(cat "$dir/$name.pid")"; done
     # A leaver waits for a quorum as long as anyone else.
     patience=110 says ann "Your record of abandonment is"

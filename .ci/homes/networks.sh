@@ -109,3 +109,15 @@ lan() {
     cable pc eth switch port
     inside pc ip address add 192.168.1.2/24 dev eth
 }
+
+# Three computers on one switch.
+office() {
+    machine switch
+    inside switch ip link add name core up type bridge
+    for n in 1 2 3; do
+        machine pc$n
+        cable pc$n eth switch port$n
+        inside switch ip link set port$n master core
+        inside pc$n ip address add 192.168.1.$n/24 dev eth
+    done
+}

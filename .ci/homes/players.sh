@@ -5,7 +5,7 @@ player() {
     # What `ip netns exec` starts has mounts of its own.
     local with_names=(sh -c '[ ! -e "$0" ] || mount --bind "$0" /etc/hosts && exec "$@"' "$dir/hosts")
     ip netns exec "$prefix-$world-$1" "${with_names[@]}" "$skidline" "${@:3}" --headless --name "$2" --data "$dir/$1" \
-        </dev/null >"$dir/$2.log" 2>&1 &
+        0<>"${keyboard:-/dev/null}" >"$dir/$2.log" 2>&1 &
     echo $! >"$dir/$2.pid"
     disown
 }
