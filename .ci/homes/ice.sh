@@ -1,54 +1,45 @@
-# The tests of .ci/nat for races over ICE: a league's, and a link's. Player N is `pN`, on `pcN`.
+# The worlds of .ci/nat for races over ICE: a party's, and a link's. Player N is `pN`, on `pcN`.
 
-worlds+=([league_of_eight]=35 [league_down]=40 [ice_cones]=30 [ice_symmetric]=40 [ice_lossy]=30 [ice_again]=40 [ice_outage]=35 [ice_forgotten]=35
+worlds+=([party_of_eight]=35 [ice_cones]=30 [ice_symmetric]=40 [ice_lossy]=30 [ice_again]=40 [ice_outage]=35 [ice_forgotten]=35
     [new_address]=40 [other_interface]=35 [relays_die]=45 [ice_throttled]=15 [expired_login]=20 [ipv6_alone]=30 [no_udp]=35 [ice_hidden]=25
     [hidden_by_link]=25)
 
-# ---- A league that is given nothing but its relays, and so introduces the seats itself.
-
-# league SECONDS KIND...: with a seat and a home for each kind of router.
-league() {
+# homes KIND...: the relays, and a seat and a home for each kind of router.
+homes() {
     internet_with_turn
-    seats=$(seq $(($# - 1))) league_flags=(--seconds "$1" --seats $(($# - 1)))
+    seats=$(seq $#)
     for n in $seats; do
-        if [ "${*:n+1:1}" = ipv6 ]; then home_on_ipv6 $n; else home $n "${*:n+1:1}"; fi
+        if [ "${!n}" = ipv6 ]; then home_on_ipv6 $n; else home $n "${!n}"; fi
     done
-    for n in 2 3; do
-        league_flags+=(--relay "r$n=turn:turn$n.test:3478,turns:turn$n.test:443")
-    done
-    start_league
 }
 
-start_league() {
-    SKIDLINE_RELAY_SECRET=$(cat "$dir/secret") ip netns exec "$prefix-$world-net" "$skidline" league \
-        --listen '[::]:8420' --data "$dir/league" "${league_flags[@]}" >"$dir/league.log" 2>&1 &
-    echo $! >"$dir/league.pid"
+# party SECONDS KIND...: with an introducer that names both relays.
+party() {
+    homes "${@:2}"
+    party_flags=(--seconds "$1" --players $(($# - 1)) --certificate "$dir/relay.pem")
+    ip netns exec "$prefix-$world-net" "$skidline" serve --listen '[::]:8080' --turn-secret "$dir/secret" \
+        --turn=turn:turn{2,3}.test:3478 --turn=turns:turn{2,3}.test:443 >"$dir/serve.log" 2>&1 &
+    echo $! >"$dir/serve.pid"
     disown
-    until_true "the league listens" inside net bash -c "ss -Htln 'sport = 8420' | grep -q ."
+    says serve 8080
 }
 
-# enter N FLAG...
-enter() { player "pc$1" "p$1" join --league "http://${league_at:-$RELAY_IP}:8420" --league-cert "$dir/relay.pem" "${@:2}"; }
+# enter N FLAG...: the first to do so founds the party.
+enter() {
+    launch "pc$1" "p$1" "$(dirname "$skidline")/partygoer" "http://${introducer_at:-$RELAY_IP}:8080" "${party_flags[@]}" \
+        ${invitation:+--invitation "$invitation"} "${@:2}"
+    [ -n "${invitation:-}" ] || { says "p$1" ^party1 && invitation=$(grep ^party1 "$dir/p$1.log"); }
+}
 
-# Those who have not queued yet do so, and soon all race with every link up.
+# Those who have not entered yet do so, and soon all race with every link up.
 all_race() {
     for n in $seats; do [ -e "$dir/p$n.pid" ] || enter $n "$@"; done
     for n in $seats; do says p$n "Racing: $(($(wc -w <<<"$seats") - 1)) links by WebRTC"; done
 }
 
-# counted [COUNT REMOVED]: so many hold one result, by default all with nobody removed, and the league has counted just that.
-counted() {
-    folders='league-*/*' agree "${1:-$(wc -w <<<"$seats")}" "${2:-}" $(printf 'pc%s ' $seats)
-    local race=("$dir"/pc2/league-*/*/)
-    fetch() {
-        inside net python3 -c 'import sys, urllib.request as it; sys.stdout.buffer.write(it.urlopen(sys.argv[1]).read())' \
-            "http://$RELAY_IP:8420/v1/races/$(basename "${race[0]}")$1"
-    }
-    fetch "" | grep '"state":"finished"' >/dev/null
-    fetch /result >"$dir/counted.json"
-    local verdict
-    verdict=$("$skidline" verify "$dir/counted.json" --roster "${race[0]}/roster.json" | sed -n 's/; signed by.*//p')
-    grep -qF "${verdict:?}" "$dir/results"
+# all_agree [COUNT REMOVED]: so many hold one result, by default all with nobody removed.
+all_agree() {
+    folders=race-${heat:-1} agree "${1:-$(wc -w <<<"$seats")}" "${2:-}" $(printf 'pc%s ' $seats)
 }
 
 # rule N RULE...: for what passes that home's router.
@@ -61,55 +52,36 @@ now_says() {
     until_true "$1 now says \"$2\"" bash -c 'grep -a ^Racing "$0" | tail -n 1 | grep -qE "$1"' "$dir/$1.log" "$2"
 }
 
-# ---- The tests.
+# ---- A party's races.
 
-# Six ordinary routers and two symmetric ones. One player hides, and one crashes and rejoins.
-league_of_eight() {
-    league 20 cone cone cone cone cone cone symmetric symmetric
-    enter 6 --relay-only
+# Six ordinary routers, and two symmetric ones whose every link is relayed. One player crashes and rejoins.
+party_of_eight() {
+    party 20 cone cone cone cone cone cone symmetric symmetric
     all_race
-    now_says p6 '\(7 relayed\)'
+    for n in 1 2 3 4 5 6; do now_says p$n '7 links.*\(2 relayed\)'; done
+    for n in 7 8; do now_says p$n '\(7 relayed\)'; done
     crash p7
     says p1 "p7 dropped out"
     enter 7
     says p1 "p7 came back"
-    counted
+    all_agree
+    traces_agree "$dir"/pc?/race-1
 }
 
-# While the league is down, a relayed player crashes and rejoins, and then a direct one, who must find the first anew.
-league_down() {
-    league 25 cone symmetric cone
-    all_race
-    crash league
-    for n in 2 3; do
-        sleep 2
-        crash p$n
-        says p1 "p$n dropped out"
-        enter $n
-        says p1 "p$n came back"
-        says p$n "Racing: 2 links by WebRTC"
-    done
-    says p1 "Result verified"
-    start_league
-    counted
-}
-
-# Holes are punched between ordinary routers. When that path dies a relay takes over, though the league is down.
+# Holes are punched between ordinary routers. When that path dies a relay takes over, though the introducer is down.
 ice_cones() {
-    league 20 cone cone cone
+    party 20 cone cone cone
     all_race
     for n in $seats; do now_says p$n '\(0 relayed\)'; done
-    crash league
+    crash serve
     for way in saddr daddr; do rule 1 ip $way '{ 198.51.100.12, 198.51.100.13 }' drop; done
     now_says p1 '\(2 relayed\)'
-    says p1 "Result verified"
-    start_league
-    counted
+    all_agree
 }
 
 # No hole can be punched. One computer dies, and then another player crashes and rejoins.
 ice_symmetric() {
-    league 25 symmetric symmetric symmetric symmetric symmetric symmetric
+    party 25 symmetric symmetric symmetric symmetric symmetric symmetric
     all_race
     sleep 2
     power_off pc1
@@ -118,12 +90,12 @@ ice_symmetric() {
     says p2 "p3 dropped out"
     enter 3
     says p2 "p3 came back"
-    counted 5 "; removed [0-7]"
+    all_agree 5 "; removed [0-7]"
 }
 
 # Lines that lose packets from the start. Holes are punched all the same, and a player crashes and rejoins.
 ice_lossy() {
-    league 20 cone cone symmetric
+    party 20 cone cone symmetric
     lose_packets
     rule 2 ip saddr 198.51.100.11 ct state established @th,64,8 0xfe counter
     all_race
@@ -132,39 +104,37 @@ ice_lossy() {
     says p2 "p1 dropped out"
     enter 1
     says p2 "p1 came back"
-    counted
+    all_agree
 }
 
-# Two races by the same processes, each with its own logins. A player crashes in the second.
+# Two races by the same processes. A player crashes in the second.
 ice_again() {
-    league 12 cone cone symmetric
+    party 12 cone cone symmetric
     all_race --races 2
     has_raced_again() { sed -n '/Result verified/,$p' "$dir/p1.log" | grep "Racing: 2 links"; }
     until_true "the second race is on" has_raced_again
     crash p3
     : >"$dir/p1.log"
     says p1 "p3 dropped out"
-    enter 3
+    enter 3 --races 2
     says p1 "p3 came back"
-    local races=("$dir"/pc1/league-*/*/call.json)
-    [ ${#races[@]} = 2 ]
-    for call in "${races[@]}"; do folders="league-*/$(basename "$(dirname "$call")")" agree 3 "" pc1 pc2 pc3; done
+    for heat in 1 2; do all_agree; done
 }
 
 # A player who races through the relays is cut off for 7 s.
 ice_outage() {
-    league 25 cone cone cone
+    party 25 cone cone cone
     enter 1 --relay-only
     all_race
     rule 1 drop
     sleep 7
     mend 1
-    counted
+    all_agree
 }
 
 # A router forgets a player's mappings and connections. Its packets leave from other ports, and those for the old ones are lost.
 ice_forgotten() {
-    league 25 symmetric cone cone
+    party 25 symmetric cone cone
     all_race
     local ports
     ports=$(inside pc1 ss -Htn dst $RELAY_IP | awk '{ sub(/.*:/, "", $4); print $4 }' | paste -sd,)
@@ -172,24 +142,24 @@ ice_forgotten() {
     inside router1 nft -f - <<<'table ip forget {
         chain anew { type filter hook prerouting priority raw; meta l4proto udp ct zone set 1; }
     }'
-    counted
+    all_agree
 }
 
 # The router of a relayed player is given another address, and then that of a direct one.
 new_address() {
-    league 30 symmetric cone cone cone
+    party 30 symmetric cone cone cone
     all_race
     for n in 1 2; do
         inside router$n ip address del 198.51.100.1$n/24 dev wan
         inside router$n ip address add 198.51.100.2$n/24 dev wan
         sleep 12
     done
-    counted
+    all_agree
 }
 
 # A computer loses its cable, and a second later is on another network, behind another router.
 other_interface() {
-    league 25 cone cone cone
+    party 25 cone cone cone
     home 4 cone
     all_race
     inside pc1 ip link delete eth
@@ -198,12 +168,12 @@ other_interface() {
     inside pc1 ip link set wifi up
     inside pc1 ip address add 192.168.4.2/24 dev wifi
     inside pc1 ip route add default via 192.168.4.1
-    counted
+    all_agree
 }
 
 # Every link is relayed. Each relay in turn is dead for longer than a seat is kept.
 relays_die() {
-    league 36 symmetric symmetric symmetric
+    party 36 symmetric symmetric symmetric
     all_race
     sleep 2
     power_off turn2
@@ -211,13 +181,13 @@ relays_die() {
     turn 2
     sleep 6
     power_off turn3
-    counted
+    all_agree
     for n in 2 3; do says p1 "^warning: this seat can't use turns?:turn$n.test"; done
 }
 
 # The relays take less than a hidden player sends, who is told so.
 ice_throttled() {
-    turn_limits='--max-bps 5000' league 40 cone cone cone cone
+    turn_limits='--max-bps 5000' party 40 cone cone cone cone
     enter 1 --relay-only
     for n in 2 3 4; do enter $n; done
     says p1 "^warning: the relay turn:.* throttles this seat"
@@ -227,26 +197,26 @@ ice_throttled() {
 
 # One player has only IPv6, and the others only IPv4. It crashes and rejoins.
 ipv6_alone() {
-    league 20 ipv6 cone symmetric
+    party 20 ipv6 cone symmetric
     local on_ipv6='[2001:db8::1]'
-    league_at=$on_ipv6 enter 1
+    introducer_at=$on_ipv6 enter 1
     all_race
     crash p1
     says p2 "p1 dropped out"
-    league_at=$on_ipv6 enter 1
-    counted
+    introducer_at=$on_ipv6 enter 1
+    all_agree
 }
 
 # A router passes no UDP at all, so its player races over TLS. That player is then cut off for 7 s.
 no_udp() {
-    league 25 cone cone cone
+    party 25 cone cone cone
     rule 1 meta l4proto udp drop
     all_race
     now_says p1 '\(2 relayed\)'
     inside router1 nft -f - <<<'table ip cut { chain through { type filter hook forward priority filter; drop; }; }'
     sleep 7
     inside router1 nft delete table ip cut
-    counted
+    all_agree
 }
 
 # capture N: keeps every IP packet that comes to that home's router.
@@ -286,14 +256,14 @@ has_hidden() {
 }
 
 ice_hidden() {
-    league 12 cone cone cone
+    party 12 cone cone cone
     watch_the_hider
     enter 2 --relay-only
     all_race
     crash p2
     says p1 "p2 dropped out"
     enter 2 --relay-only
-    counted
+    all_agree
     has_hidden
 }
 

@@ -1,4 +1,4 @@
-# The networks of .ci/nat. `$world` is the test's name, and `$dir` its folder.
+# The networks of .ci/nat. `$world` is the world's name, and `$dir` its folder.
 
 inside() { ip netns exec "$prefix-$world-$1" "${@:2}"; }
 

@@ -1,14 +1,17 @@
 # The players of .ci/nat. Each has a log, `$dir/NAME.log`, and a data folder for its computer.
 
-# player COMPUTER NAME COMMAND...
-player() {
+# launch COMPUTER NAME PROGRAM ARGUMENT...
+launch() {
     # What `ip netns exec` starts has mounts of its own.
     local with_names=(sh -c '[ ! -e "$0" ] || mount --bind "$0" /etc/hosts && exec "$@"' "$dir/hosts")
-    ip netns exec "$prefix-$world-$1" "${with_names[@]}" "$skidline" "${@:3}" --headless --name "$2" --data "$dir/$1" \
+    ip netns exec "$prefix-$world-$1" "${with_names[@]}" "${@:3}" --name "$2" --data "$dir/$1" \
         0<>"${keyboard:-/dev/null}" >"$dir/$2.log" 2>&1 &
     echo $! >"$dir/$2.pid"
     disown
 }
+
+# player COMPUTER NAME COMMAND...
+player() { launch "$1" "$2" "$skidline" "${@:3}" --headless; }
 
 # A fitted input delay would depend on how busy this machine is.
 host() {
@@ -51,4 +54,15 @@ agree() {
     done | sed -n 's/; signed by.*//p' | sort | uniq -c | tee "$dir/results"
     [ "$(wc -l <"$dir/results")" = 1 ]
     grep -qE "^ *$1 valid: finished [^;]*; ranking [0-7 ]*$2\$" "$dir/results"
+}
+
+# traces_agree FOLDER...: each has a trace, and together they pass the checker.
+traces_agree() {
+    local folder count=0
+    mkdir "$dir/traced"
+    for folder; do
+        [ -s "$folder/trace.jsonl" ]
+        cp -r "$folder" "$dir/traced/$((count += 1))"
+    done
+    "$skidline" check "$dir/traced"
 }
