@@ -1,5 +1,6 @@
 //! Hundreds of connections open on a network that loses much. `.ci/heavy-loss` makes that network.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -18,7 +19,14 @@ async fn talk(connection: Connection) {
 /// About one connection in fifty has its first path closed before its handshake is confirmed. A rare one loses every path.
 #[test]
 #[ignore = "run by .ci/heavy-loss"]
-fn a_lost_path_aborts_nobody() {
+fn a_lost_path_makes_nothing_panic() {
+    // A node outlives a panic in a connection, so only this would tell of one.
+    static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        HAS_PANICKED.store(true, Relaxed);
+        usual(panic);
+    }));
     let mut nodes = [(); 12].map(|()| Node::bind(&fresh_key(), &Relay::None).unwrap());
     let addresses = nodes.each_ref().map(Node::address);
     let (done, talked) = mpsc::channel();
@@ -44,5 +52,7 @@ fn a_lost_path_aborts_nobody() {
     }
     drop(done);
     let opened = talked.iter().count();
+    println!("{opened} of 396 connections opened");
+    assert!(!HAS_PANICKED.load(Relaxed));
     assert!(opened >= 200, "only {opened} of 396 connections opened, too few to show anything");
 }
