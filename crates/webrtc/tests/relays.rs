@@ -171,7 +171,11 @@ fn one_who_hides_sends_only_to_its_own_relay_and_the_introducer() {
 fn a_relay_that_refuses_is_named_with_its_reason() {
     let relay = Relay::start(41, &["--user-quota", "1"]);
     let meeting = meeting(40, &[]);
-    let with = |server| open(42, false, &Meeting { ice_servers: vec![server], ..meeting.clone() });
+    let with = |server| {
+        let endpoint = open(42, false, &Meeting { ice_servers: vec![server], ..meeting.clone() });
+        endpoint.await_newcomers(true);
+        endpoint
+    };
     let expired = with(IceServer::expiring(&relay.login().url, SECRET, "bob", 1_000_000));
     let [silent, untrusted] =
         [format!("turn:{}", ip(43)), format!("turns:{}:443", relay.ip)].map(|it| with(login(&it)));
@@ -231,7 +235,11 @@ fn a_relay_that_throttles_is_named_and_one_behind_a_lossy_line_is_not() {
     });
     let mut race = Race::new(&[&ann, &bob]);
     race.until_all_hear();
-    let _ = cut(format!("ip saddr {} numgen random mod 10 < 4", ip(54)));
+    // Two of every five of each kind: STUN's requests, the indications that carry echoes, and the rest.
+    for kind in ["0x0001", "0x0016", "!= { 0x0001, 0x0016 }"] {
+        let sent = format!("ip saddr {} meta l4proto udp @th,64,16 {kind}", ip(54));
+        let _ = cut(sent + " numgen inc mod 5 { 0, 2 }");
+    }
     println!("named in {:?}", race.until(|_| says(&ann, "throttles")));
     for _ in 0..20 {
         race.run(1);
