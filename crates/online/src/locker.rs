@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use skidline_lobby::{Card, Secret, label};
 use skidline_net::{
-    FileError, RosterFile, SeatLock, fresh_key, is_there, list_folder, read_key,
+    FileError, Launch, RosterFile, SeatLock, fresh_key, is_there, list_folder, read_key,
     read_or_create_key, unless_stuck,
 };
 use skidline_sync::{Config, SecretKey};
@@ -52,8 +52,6 @@ pub struct Locker {
     /// The last race in which this or an earlier process got as far as the start.
     last: Option<Heat>,
     lock: Option<File>,
-    /// Once it has been [taken](Locker::lock_key).
-    pub key_lock: Option<SeatLock>,
     may_have_hidden: bool,
     /// The guests' folders that other processes had, with no race on, as this one was taken. It keeps them until it has a race of its own.
     passed_over: Vec<PathBuf>,
@@ -82,7 +80,6 @@ impl Locker {
                 key,
                 last: None,
                 lock: None,
-                key_lock: None,
                 may_have_hidden: false,
                 passed_over: Vec::new(),
                 mistakable: None,
@@ -218,22 +215,12 @@ impl Locker {
         let may_have_hidden =
             list_folder(&folder).map_or(true, |it| it.contains(&folder.join(NOTE)));
         let (lock, passed_over) = (Some(lock), Vec::new());
-        Ok(Locker {
-            folder,
-            key,
-            last,
-            lock,
-            key_lock: None,
-            may_have_hidden,
-            passed_over,
-            mistakable: None,
-        })
+        Ok(Locker { folder, key, last, lock, may_have_hidden, passed_over, mistakable: None })
     }
 
     /// Call it before the key is bound. It fails if another process races with it, in whichever of the ticket's races.
-    pub fn lock_key(&mut self) -> Result<()> {
-        self.key_lock = Some(SeatLock::take_key(&self.key.public(), b"ticket")?);
-        Ok(())
+    pub fn launch(&self) -> Result<Launch> {
+        Ok(Launch::begin(self.key.clone(), b"ticket")?)
     }
 
     /// Its folder, unless the disk failed it.

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use skidline_kart::Bot;
 use skidline_lobby::Card;
-use skidline_net::{DataFolder, JoinError, Player, Saved, SeatLock, Spool, Threads, now};
-use skidline_sync::{Config, Ending, Life, Obstacle, PROTOCOL_VERSION, Roster, SecretKey, Setup};
+use skidline_net::{DataFolder, Launch, Player, Spool, Threads, now};
+use skidline_sync::{Config, Ending, Life, Obstacle, PROTOCOL_VERSION, Roster, Setup};
 use skidline_terminal::{Warnings, say, warn};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
@@ -55,7 +55,8 @@ impl Exit {
 pub type OnEnding = Option<Box<dyn FnOnce() + Send>>;
 
 /// What a ticket's race is run with, besides its card.
-pub struct Entrant {
+pub struct Entrant<'a> {
+    pub launch: &'a Launch,
     /// This process's own.
     pub life: Life,
     pub is_traced: bool,
@@ -72,7 +73,7 @@ pub fn run_heat(
     ways: &mut Ways,
     locker: &mut Locker,
     heat: &Heat,
-    Entrant { life, is_traced, on_ending }: Entrant,
+    Entrant { launch, life, is_traced, on_ending }: Entrant,
     screen: &mut Screen,
     is_past: impl FnOnce(&Ways, &Locker, &mut Player<Watched>, &mut Screen) -> Result<bool>,
 ) -> Result<Exit> {
@@ -85,8 +86,7 @@ pub fn run_heat(
     );
     let race = Race { card, roster, folder, config: card.config(), called_off_at: None, is_traced };
     let is_past = |ways: &_, player: &mut _, screen: &mut _| is_past(ways, locker, player, screen);
-    let key = (locker.key.clone(), locker.key_lock.clone());
-    let exit = run_unless(ways, race, key, life, screen, on_ending, is_past)?;
+    let exit = run_unless(ways, race, launch, life, screen, on_ending, is_past)?;
     if exit.ends_the_race() {
         locker.close();
     }
@@ -97,34 +97,32 @@ pub fn run_heat(
 pub fn run(
     ways: &mut Ways,
     race: Race,
-    (key, lock): (SecretKey, SeatLock),
+    launch: &Launch,
     life: Life,
     screen: &mut Screen,
 ) -> Result<Exit> {
-    run_unless(ways, race, (key, Some(lock)), life, screen, None, |_, _, _| Ok(false))
+    run_unless(ways, race, launch, life, screen, None, |_, _, _| Ok(false))
 }
 
 /// As [`run`], but `is_past` has the player first. If it says so, the race is dropped as in a crash.
 fn run_unless(
     ways: &mut Ways,
     race: Race,
-    (key, lock): (SecretKey, Option<SeatLock>),
+    launch: &Launch,
     life: Life,
     screen: &mut Screen,
     mut on_ending: OnEnding,
     is_past: impl FnOnce(&Ways, &mut Player<Watched>, &mut Screen) -> Result<bool>,
 ) -> Result<Exit> {
     let Race { card, roster, folder, config, called_off_at, is_traced } = race;
-    let data = DataFolder::new(folder);
+    let (data, key) = (DataFolder::new(folder), launch.key().clone());
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), called_off_at, ..Scene::new(card.game(), seat) };
     let setup = Setup { config, ..Setup::new(roster.clone(), key.clone(), life) };
-    let show = |saved: &Saved| {
+    let seating = launch.seat(setup.clone(), data.clone())?;
+    if let Some(saved) = seating.saved() {
         say!("{}", Verdict::of_result(&saved.result, &roster, &scene.names).to_text(&scene.names));
         saved.unsaved.as_ref().inspect(|unsaved| warn!("warning: {unsaved}"));
-    };
-    if let Some(saved) = data.saved(&roster)? {
-        show(&saved);
         if saved.is_fresh(&setup.config)
             && let Ok((meshes, _)) = ways.mesh(card, &roster, &key, seat)
         {
@@ -147,14 +145,7 @@ fn run_unless(
     if is_traced {
         meshes.hold_until_idle();
     }
-    let mut player = match Player::start(game, setup, meshes, data.clone(), Threads::Two) {
-        // The disk has answered only at the second asking.
-        Err(over @ JoinError::AlreadyOver(_)) => {
-            show(&data.saved(&roster)?.ok_or(over)?);
-            return Ok(Exit::Ready);
-        }
-        started => started?,
-    };
+    let mut player = seating.start(game, |_| Ok(meshes), Threads::Two)?;
     ways.reel =
         links.meeting(card).map(|it| Reel::open(card.clone(), it, key.clone(), data.clone()));
     trace.iter().for_each(|trace| player.trace_to(trace.clone()));
@@ -163,7 +154,6 @@ fn run_unless(
         feed.iter_mut().for_each(|observer| observer(node));
         on_ending.take_if(|_| node.ending().is_some()).into_iter().for_each(|tell| tell());
     });
-    lock.iter().for_each(|lock| player.hold(lock.clone()));
     if is_past(ways, &mut player, screen)? {
         player.abandon();
         return Ok(Exit::MovedOn);
@@ -190,7 +180,7 @@ fn run_unless(
     };
     let replaced = Verdict::of_ending(&Ending::NoQuorum(Obstacle::Replaced), &roster, &scene.names);
     // A launch that has all of the seat's links leaves this one nobody to hear that from.
-    let was_passed_over = lock.is_some_and(|it| it.take_was_passed_over());
+    let was_passed_over = launch.take_was_passed_over();
     let is_replaced = matches!(&scene.stage, Stage::Over(it) if *it == replaced || was_passed_over && !it.verified);
     if is_replaced {
         // Its window waits only once it has let go of the folder and the key, which a later launch needs.

@@ -147,7 +147,8 @@ fn a_launch_beside_a_frozen_process_has_its_folder_once_that_has_ended() {
     };
     let players = [first.key.clone(), fresh_key()].map(player).into();
     let (race_id, build) = ("frozen".into(), Default::default());
-    let card = Card { race: race_id, heat: 1, seconds: 1, build, introducer: None, players };
+    let card =
+        Card { race: race_id, heat: 1, seconds: 1, build, introducer: None, players, start: None };
     let roster = first.keep(card).unwrap().card.roster().unwrap();
     let seat = roster.seat_of(&first.key.public()).unwrap();
     let _frozen = SeatLock::take(&roster, seat, skidline_net::fresh_life()).unwrap();
