@@ -174,6 +174,7 @@ fn run_unless(
                 verdict_told: &mut is_told,
                 news_told: 0,
                 status_told: String::new(),
+                links_told: None,
             };
             drive(player, &mut scene, &mut driver).map(|()| None)?
         }
@@ -227,6 +228,8 @@ struct Headless<'a> {
     verdict_told: &'a mut bool,
     news_told: usize,
     status_told: String,
+    /// Once it has raced.
+    links_told: Option<String>,
 }
 
 impl Driver for Headless<'_> {
@@ -242,9 +245,17 @@ impl Driver for Headless<'_> {
         scene.news[self.news_told..].iter().for_each(|(_, news)| say!("{news}"));
         self.warnings.update(&scene.unsaved);
         self.news_told = scene.news.len();
+        let links = || format!("Racing: {}", self.links.to_text());
         let status = match &scene.stage {
+            Stage::Racing => self.links_told.insert(links()).clone(),
+            // Links move while the race is held up too.
+            Stage::Waiting(_) | Stage::Overdue(_)
+                if let Some(moved) = self.links_told.as_mut().filter(|it| **it != links()) =>
+            {
+                *moved = links();
+                moved.clone()
+            }
             Stage::Waiting(reason) | Stage::Overdue(reason) => reason.clone(),
-            Stage::Racing => format!("Racing: {}", self.links.to_text()),
             // At once, since it may now stay for a straggler.
             Stage::Over(verdict) if verdict.verified => {
                 *self.verdict_told = true;
