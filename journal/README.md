@@ -36,6 +36,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [desyncs](desyncs.md) | Keep a budget of states between checkpoints, so that a folder shows the first wrong frame. |
 | | [responsive](responsive.md) | A preset with no input delay, and effects that are matched by number and not by frame. |
 | | [nat](nat.md), [lost-paths](lost-paths.md), [ports](ports.md), [disks](disks.md), [seat-lock](seat-lock.md) | Home routers, two aborts in QUIC, Windows and ARM, no disk on a race's threads, and one process in a seat. |
+| | [one-launch](one-launch.md) | Every program takes its key, its seat and its port by the same two types. |
 | | [papers](papers.md) | A read error is never absence, and a paper that the disk has not taken is still handed in. |
 | | [replays](replays.md), [window](window.md) | Replays, the report and the game's window. |
 | | [encryption](encryption.md), [ice](ice.md), [transports](transports.md) | A cipher whose nonce follows from the datagram, and a transport that costs what plain UDP does. |
