@@ -150,9 +150,13 @@ impl Uplink {
     }
 
     /// Whether it may go beyond its pace in this `beat`, and has yet to.
+    ///
+    /// It may not once a queue has stood though it sent next to nothing. That may be a line which the race alone
+    /// fills, and one that overflows loses the pieces between a pair, so that it seems the faster the more is sent.
     pub fn poll_spare_turn(&mut self, beat: Beat) -> bool {
         self.spared.as_mut().is_some_and(|last| std::mem::replace(last, beat) != beat)
             && self.queueing < QUEUEING
+            && self.foreign.is_zero()
     }
 
     /// The bytes a second that a line of this `speed` has beyond that pace.

@@ -39,3 +39,19 @@ fn the_fastest_of_two_links_or_more_caps_the_pace() {
     assert_eq!([pace(&[600.0]), pace(&[1.0, 600.0]), pace(&[1.0, 1.0])], [950.0, 510.0, 352.0]);
     assert_eq!(pace(&[600.0, f64::INFINITY]), 950.0);
 }
+
+#[test]
+fn a_line_on_which_a_queue_has_stood_however_little_was_sent_has_nothing_to_spare() {
+    let may_spare = |queued_seconds: u32| {
+        let (mut uplink, mut now) = (Uplink::new(0, Time(0)), Time(0));
+        for beat in 0..60 * (queued_seconds + 1) {
+            now += FRAME;
+            uplink.handle_time(
+                now,
+                Duration::from_millis(30) * u32::from(beat < 60 * queued_seconds),
+            );
+        }
+        uplink.poll_spare_turn(Beat::default().next())
+    };
+    assert_eq!([1, 6].map(may_spare), [true, false]);
+}
