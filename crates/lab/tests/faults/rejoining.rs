@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use skidline_lab::figures::Figure;
-use skidline_lab::sim::Passage;
+use skidline_lab::plan::Plan;
+use skidline_lab::seed::Seed;
+use skidline_lab::sim::{Packet, Passage};
 use skidline_lab::trace::Entry;
 use skidline_sync::wire::{Ballot, Header, Message, Part, Ruling, Sequel};
 use skidline_sync::{Frame, PerSeat, Seat};
@@ -116,11 +118,30 @@ fn a_backlog_of_4800_inputs_holds_no_call_up_for_8_ms_and_loses_no_live_input() 
     }
 }
 
+/// Each link loses every hundredth datagram, and no two links at once, so that no seed is luckier than another.
+fn steady_loss() -> impl FnMut(Packet) -> Passage {
+    let mut sent = [[0; 8]; 8];
+    move |packet| {
+        let (from, to) = (packet.from.index(), packet.to.index());
+        sent[from][to] += usize::from(packet.racing_for.is_some());
+        if sent[from][to] % 100 == 1 + 12 * to + from { Passage::Drop } else { Passage::Pass }
+    }
+}
+
 #[test]
 fn a_snapshot_of_one_mebibyte_comes_within_the_uplinks_and_stalls_nobody() {
-    let mut plan = plan(13, "{ at_s = 2.5, kind = 'kill', seats = [3], for_s = 1 }");
-    plan.scenario.game.state_bytes = 1 << 20;
-    let race = Race::run(&plan);
+    let mut scenario = plan(13, "{ at_s = 2.5, kind = 'kill', seats = [3], for_s = 1 }").scenario;
+    scenario.game.state_bytes = 1 << 20;
+    // Every datagram takes as long as the usual network's slowest.
+    let network = &mut scenario.network;
+    network.delay_ms.iter_mut().flatten().for_each(|ms| *ms += network.jitter_ms);
+    (network.jitter_ms, network.loss) = (0.0, 0.0);
+    for seed in 1..=3 {
+        stalls_nobody(Race::tapped(&Plan::new(scenario.clone(), Seed(seed)), steady_loss()));
+    }
+}
+
+fn stalls_nobody(race: Race) {
     race.all_raced_on();
     let (back, (loaded, (frame, _))) = (race.switched(0, false), race.loads(3)[0]);
     assert!(frame >= Frame(120), "it must have fetched the state");
