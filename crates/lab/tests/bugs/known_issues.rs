@@ -138,8 +138,7 @@ known! {
         "two-of-twelve-restart" => NotFlagged(TAKES_A_DELAY),
         "two-of-twelve-restart-at-the-start" => NotFlagged(TAKES_A_DELAY);
     a_seat_among_twelve_on_one_megabit_is_soon_back_as_it_was, "known issue R10":
-        "a-clumpy-line-among-twelve" => NotFlagged(STAYS_OUT),
-        "back-among-twelve-with-jitter" => NotFlagged(STAYS_OUT);
+        "a-clumpy-line-among-twelve" => NotFlagged(STAYS_OUT);
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
         "put-out-among-three" => NotFlagged(IS_PUT_OUT);
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
