@@ -1,6 +1,6 @@
 # R1005. A player who is back in time, in a hitch, is last
 
-**State:** fixed. A game that has hung for good can keep its place if it is cut off across the finish. **Found by:** a tester. It came of the fix for [R271](R271-all-games-load-at-once.md).
+**State:** fixed in version 7, by [the countersignature](../countersigning.md). What is left, below, is of version 6. **Found by:** a tester. It came of the fix for [R271](R271-all-games-load-at-once.md).
 
 ## How it showed
 One of four was cut off for 8.5 s, until half a second after the finish. Its game was then in one hitch of 3 s. It was removed and last, though its link had been up for 2 s. Either fault alone cost it nothing.
@@ -27,10 +27,10 @@ To rank a player last who was back in time is the worse. The other keeps only th
 | back 4 s after it, hung for good | never | always | never |
 
 A tester showed that this is wider than it need be. A game that had hung long before kept its place after a cut of only 2.5 s across the finish, among three, four, five and eight, in 4 of 4. Before this fix it was last.
-That cut's window had 7.5 s left. **The fix left to try** is to end a window only when it is nearly over. `a_hung_game_is_last_though_its_line_is_cut_for_a_little_at_the_finish` is expected to fail.
+That cut's window had 7.5 s left. **The fix left to try** is to end a window only when it is nearly over. That race is the row `a-hung-game-and-a-short-cut-at-the-line`.
 
 ## Tests
-The R1005 rows of `crates/lab/tests/bugs/table.rs`. `a_game_that_hangs_in_a_cut_across_the_finish_is_last` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+The R1005 rows of `crates/lab/tests/bugs/table.rs`.
 
 ## Cost
 What is left, above. The result may wait for up to 1.3 s longer for a game that has hung.

@@ -1,6 +1,6 @@
 # R271. If every game loads for 12 s, all leave
 
-**State:** fixed, unless a second fault comes at the finish. **Found by:** a tester.
+**State:** fixed in version 7, by [the countersignature](../countersigning.md). What is left, below, is of version 6. **Found by:** a tester.
 
 ## How it showed
 Every game's thread was busy for the same 12 s in mid-race. All ended `left`, with no result.
@@ -42,12 +42,12 @@ A leaver whose game has hung can load none, and now asks for none (`a-hung-game-
 ## What is left
 Among three or four, a hung game can keep its place if another seat restarts 2 to 4 s after the finish, as it did with no restart in the last release. Among four that was so in 3 of 16 simulated races, with and without the last fix.
 Among three it takes a restart in about the last second before the game gives up its seat. Before the last fix that race had no result. Now the hung game kept its place, and won, in 4 real races of 5. The fix stays, since a blip is far more common. The cause was not traced: **the fix left to try** begins there.
-`a_hung_game_is_last_though_another_seat_restarts_after_the_finish` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+That is the row `a-hung-game-forfeits-beside-a-restart`.
 
 A later tester found two more ways among three or four, each in 4 real races of 4, and in the last release too. No fix was tried for either.
 - A rival has a hitch of 2.5 s across the line. By reading, a peer takes a hung seat for unheard only once its own game is over, so this one marks it heard, and among four one such mark is enough.
-  `a_hung_game_is_last_though_a_rival_has_a_hitch_at_the_line` is expected to fail. **Left to try:** sign no such mark while one's own game is away.
-- One link to the hung game blinks for 1.5 s after the finish. That rival then has no report, and takes a relayed sign of life for the game's. This has no test.
+  That is the row `a-hung-game-and-a-rivals-hitch`. **Left to try:** sign no such mark while one's own game is away.
+- One link to the hung game blinks for 1.5 s after the finish. That rival then has no report, and takes a relayed sign of life for the game's. That is the row `a-hung-game-and-one-link-that-blinks`.
 
 ## Tests
 The R271 rows of `crates/lab/tests/bugs/table.rs`. The rig of `a_seat_that_gains_too_little_on_the_race_asks_for_a_snapshot` never ran its game, and now has it answer. The checker took a game that came back after the result for one that had kept its seat by right, and no longer does.

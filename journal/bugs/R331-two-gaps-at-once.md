@@ -1,6 +1,6 @@
 # R331. Two lines with gaps at once freeze everyone
 
-**State:** open. **Found by:** a review.
+**State:** fixed in version 7. **Found by:** a review.
 
 ## How it showed
 Two gaps of 300 ms froze bystanders for 250 to 320 ms. Beside two recorded phone lines it was 2.7 s at worst.
@@ -9,10 +9,10 @@ Two gaps of 300 ms froze bystanders for 250 to 320 ms. Beside two recorded phone
 A drop needs every juror's verdict, so two silent seats need a strike.
 
 ## What was done
-[drops](../drops.md) has a design, which is not built here.
+[drops](../drops.md) has the design, which version 7 builds.
 
 ## Tests
-`two_gaps_at_once_freeze_nobody_else` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+R331 in `crates/lab/tests/bugs/table.rs`.
 
 ## Cost
 None.

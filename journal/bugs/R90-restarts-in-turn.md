@@ -1,6 +1,6 @@
 # R90. Restarts a second apart can use up the quorum
 
-**State:** open. **Found by:** a tester.
+**State:** fixed in version 7, as [restarts in turn](../restarts-in-turn.md) tells. **Found by:** a tester.
 
 ## How it showed
 Eight seats restarted in turn across the world. In one order there was no result on 1 seed of 6.
@@ -14,7 +14,7 @@ But the leavers of `leavers_hand_the_race_over_to_suspended_seats_that_are_still
 On later code that test passes with the patch. Without it those leavers stay for 17.6 to 17.8 s on 8 seeds, so the 20.2 s were some one delay of over 2 s that another timing now misses. That is no mend.
 
 ## Tests
-`restarts_in_turn_cost_no_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail. It takes up to 60 seeds.
+R90 in `crates/lab/tests/bugs/table.rs`, on 60 seeds.
 
 ## Cost
 None.

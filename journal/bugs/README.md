@@ -36,11 +36,10 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W30. A divergent seat's wrong mark was cleared by the snapshot that it loaded](W30-a-loaded-snapshot-clears-a-wrong-mark.md) | fixed | Two glitches in successive intervals remove a seat that runs behind, as they do any other |
 | [W34. A new process took old reports for the state of the race](W34-old-reports-to-a-new-process.md) | fixed | A new process that hears no quorum may halt a little later |
 | [W45. A seat came back with an early clock, and a good line lost inputs](W45-back-with-an-early-clock.md) | fixed | None measured |
-| [W46. One liar kept a quitter's seat, and the quitter won](W46-a-liar-keeps-an-absent-seat.md) | fixed, unless the liars alone are a whole minority | Among five, three seats can time one out |
 | [W47. Liars who left together could remove an honest seat](W47-leavers-outvote-the-rest.md) | fixed | None |
 | [W40. A restart could still undo a settled frame](W40-a-restart-undoes-a-settled-frame.md) | fixed | [R22](R22-new-process-may-not-halt.md) is a little wider |
 | [X10. One glitch in a duel left no result](X10-glitch-in-a-duel.md) | fixed | A cheat in a duel can have its rival simulate each frame twice |
-| [W46. One liar kept a quitter's seat](W46-a-liar-keeps-an-absent-seat.md) | fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter, and open for a seat that is dead or stays cut off | [Version 6](../version-6.md) |
+| [W46. One liar kept a quitter's seat](W46-a-liar-keeps-an-absent-seat.md) | fixed | [Version 6](../version-6.md) |
 | [W47. Liars who left together could remove an honest seat](W47-leavers-outvote-the-rest.md) | fixed | [Version 6](../version-6.md) |
 | [W204. In Bevy, a second race ran on the first race's level](W204-bevy-last-level-stays.md) | fixed | Two games that run at once run `RollbackStartup` at each change of turn |
 | [W205. One liar's frame let a quitter keep its place](W205-a-liar-dates-a-quit.md) | fixed | Where too few honest seats report, a quit is dated by the frames that its own peer has decided |
@@ -363,7 +362,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R230. The host's new address ends the race for everyone](R230-the-hosts-new-address-ends-the-race.md) | fixed | A list of the machine's addresses twice a second |
 | [R232. With a stick, an outage of 0.8 s still kept a player out for good](R232-a-stick-and-an-outage-at-40-ms.md) | fixed | Longer runs from a seat with a stick, while it is out |
 | [R233. With a stick, a player who was cut off trails the race to its end](R233-a-stick-never-catches-up.md) | fixed | A link holds up to 90 claims that are not yet checked, and a datagram can set off 6 more checks than its own parts need |
-| [R271. If every game loads for 12 s, all leave](R271-all-games-load-at-once.md) | fixed, unless a second fault comes at the finish | If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s |
+| [R271. If every game loads for 12 s, all leave](R271-all-games-load-at-once.md) | fixed | If too many games hang for good, the race ends with no quorum after a minute, and not as deserted after 13 s |
 | [R272. A leaver ends `no_quorum` in a race that has a result](R272-a-deaf-leaver-waits-a-minute.md) | fixed, unless it stays deaf for over 11 s after the finish | A removed seat can keep the rest lingering for 11 s, as a member could |
 | [R302. A relay's death has its players ranked last](R302-a-relays-death-removes-its-players.md) | fixed wherever there is a second relay, as there is by default | [That of detours](../detours.md#what-it-costs) |
 | [R303. Among three, a restarted seat that loses a link costs the result](R303-a-restart-loses-a-link.md) | fixed, unless the link is cut both ways | None that was measured |
@@ -374,7 +373,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R327. An upload at home puts a player out for as long as it lasts](R327-an-upload-at-home.md) | fixed for a round trip of up to 567 ms | The seat is still out for about 3 s |
 | [R329. With the server dead, a seat that reloads is removed](R329-no-server-no-new-link.md) | open | None |
 | [R330. A player who comes back on a longer route stays out](R330-a-longer-route.md) | fixed | None that was measured |
-| [R331. Two lines with gaps at once freeze everyone](R331-two-gaps-at-once.md) | open |  |
+| [R331. Two lines with gaps at once freeze everyone](R331-two-gaps-at-once.md) | fixed |  |
 | [R403. Native seats with about ten addresses each never get a WebRTC link](R403-many-addresses-and-no-link.md) | fixed | Two machines that share only a fourth network no longer meet on it, unless the introducer is there |
 | [R404. One failed lookup leaves a native seat without STUN and TURN for good](R404-one-failed-lookup-loses-stun-and-turn.md) | fixed | A lookup every 2 s for a name that has no IPv4 address |
 | [R405. After a cut of 42 s, a duel of tabs has no result](R405-a-tabs-dial-has-no-time-limit.md) | fixed | A line on which that takes over 5 s every time can't be used |
@@ -405,7 +404,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R1080. In C#, a failed send made a polite leave a crash](R1080-a-failed-send-makes-a-leave-a-crash.md) | fixed | A player who leaves with a transport that has failed for good waits as [a deaf leaver](R272-a-deaf-leaver-waits-a-minute.md) does |
 | [R1081. A data folder kept no address of a rival whom the roster gave none](R1081-an-address-that-the-roster-lacks.md) | fixed | Such a race has the file `addresses-TAG` though nobody moves |
 | [R1084. Once the league's clock had gone back, a crashed player did not rejoin](R1084-no-rejoin-once-the-leagues-clock-has-gone-back.md) | fixed, unless the player's clock has gone back too | A `join` that rejoins nothing by name looks at the date of every saved call |
-| [R1005. A player who is back in time, in a hitch, is last](R1005-back-in-time-with-a-hitch.md) | fixed. A game that has hung for good can keep its place if it is cut off across the finish | What is left, above |
+| [R1005. A player who is back in time, in a hitch, is last](R1005-back-in-time-with-a-hitch.md) | fixed | None since version 7 |
 | [R1006. One leave and one glitch leave three with no result](R1006-a-glitch-beside-a-leaver-that-is-out.md) | fixed | None |
 | [R1007. A removed seat that is launched again after the result is not told](R1007-a-removed-seat-is-launched-too-late.md) | open | None |
 | [R1008. A duellist whose game refreshes once a second loses the result](R1008-a-slow-display-passes-for-hitches.md) | fixed | Three hitches in one slow rerun end a duellist's reruns, as a busy machine does (W24) |

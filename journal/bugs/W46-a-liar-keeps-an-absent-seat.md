@@ -1,6 +1,6 @@
 # W46. One liar kept a quitter's seat
 
-**State:** fixed while the liars and the absent player are together a minority. Among three and four, and where a race has shrunk far, fixed for a quitter, and open for a seat that is dead or stays cut off. **Found by:** the search.
+**State:** fixed in version 7, by [the countersignature](../countersigning.md). What is left, below, is of version 6. **Found by:** the search.
 
 ## How it showed
 A seat quit while it was out, and one liar went on calling it heard. It was never timed out, and its idle kart kept its place. That was so among four or five, and wherever a bare quorum raced.
@@ -49,7 +49,7 @@ That would time out only a seat that is deaf and reaches one racer, which is not
 ## Tests
 The W46 rows of `crates/lab/tests/bugs/table.rs`. The model's `out_at_the_finish` draws the liars and who races, for 3 to 12 seats, with mutants for a quorum, a majority and `m` marks.
 `back_to_leave` has a whole minority call a quitter heard, with a mutant that vouches for none.
-`a_dead_seat_among_few_is_last_though_a_liar_calls_it_heard` in `known_issues.rs` is expected to fail.
+A seat that is dead has the row `a-death-and-a-liar-among-four`.
 
 ## Cost
 [Version 6](../version-6.md). Among five, three seats can time out a suspended one, where it took four. Among eight, four can while at most six race, where it took five. Those are still more than can be faulty, but so many liars could only deny a result before.

@@ -45,6 +45,7 @@ pub const ROWS: &[Row] = &[
     row("W46", "a-death-and-a-liar-among-four", &[Removes(3), Last(3)]),
     row("R271", "a-hung-game-forfeits-beside-a-restart", &[Removes(2), Last(2)]),
     row("R271", "a-hung-game-and-a-rivals-hitch", &[Removes(2), Last(2)]),
+    row("R271", "a-hung-game-and-one-link-that-blinks", &[Removes(2), Last(2)]),
     row("R1005", "a-hung-game-and-a-short-cut-at-the-line", &[Removes(2), Last(2)]),
     row("R1005", "back-long-after-the-finish-with-a-hung-game", &[Removes(3), Last(3)]),
     row("R1005", "back-in-time-with-a-big-state", &[Keeps(&[2]), ResultFor(&[0, 1, 3])]),
