@@ -17,7 +17,7 @@ from itertools import islice
 from math import ceil
 from pathlib import Path
 
-from . import attacks, draw, figures, players, promises, spoil, voting, wire
+from . import attacks, draw, earlier, figures, players, promises, spoil, voting, wire
 from .log import OtherVersion, convicted
 from .record import GHOSTWRITERS, Record, only
 from .rig import Rig, end_group
@@ -139,14 +139,18 @@ def proxied(binary, deck, seed, index, _, folder):
     return found, counts
 
 
-def saved(binary: Path, _deck: object, _seed: int, _index: int, _count: int, folder: Path) -> tuple[list[str], Counter[str]]:
+def saved(
+    binary: Path, _deck: object, _seed: int, _index: int, _count: int, folder: Path
+) -> tuple[list[str], Counter[str]]:
     """A race that `skidline race` or `sim` has written, with this version of the protocol or the one before."""
     race = Record(folder)
-    return judge(promises.CHECKS, race) + list(own_tools_accept(binary, race)), tally(race) + Counter({"races saved": 1})
+    return judge(promises.CHECKS, race) + list(own_tools_accept(binary, race)), tally(race) + Counter(
+        {"races saved": 1}
+    )
 
 
 def spoiled(binary, _deck, _seed, _index, _count, folder):
-    return list(spoil.unnoticed(binary, folder)), Counter(
+    return [*spoil.unnoticed(binary, folder), *earlier.misread()], Counter(
         {"spoiled records": len(spoil.FOLDERS) + len(spoil.RESULTS) + 1}
     )
 

@@ -181,6 +181,7 @@ HALT = struct(turn=U32, term=U8, after=FRAME, holds=per_seat(U8))
 HOLDS = option(row(per_seat(U8), raw(16)))
 PRESENCE = struct(term=U8, count=U32, due=FRAME, decided=option(row(FRAME, raw(16))), holds=HOLDS, height=U32)
 CHECKPOINT_VOTE = struct(checkpoint=CHECKPOINT, height=U32, fair=BOOL)
+COUNTERSIGN = struct(frame=FRAME, state=HASH)
 PIECE_ID = struct(level=U8, index=U32)
 MESSAGE = enum(
     join_request=signed(JOIN_REQUEST),
@@ -193,6 +194,7 @@ MESSAGE = enum(
     proof=enum(inputs=row(CLAIM, CLAIM)),
     endorsement=row(SEAT, SIGNATURE),
     presence=signed(PRESENCE),
+    countersign=signed(COUNTERSIGN),
 )
 
 

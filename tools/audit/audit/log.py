@@ -122,9 +122,12 @@ class Log:
         self.named = max(self.named, fields["frame"])
 
     def _record(self, fields):
-        need(all(frame < fields["frame"] for frame in self.records), "a record is out of order")
+        # Seats that don't countersign are removed in their own time, and all with the frame after the last.
+        is_again = self.version > 6 and fields["frame"] == max(self.records, default=None)
+        need(is_again or all(frame < fields["frame"] for frame in self.records), "a record is out of order")
         need(1 <= len(fields["decisions"]) <= 64, "a record is empty, or too long")
-        self.records[fields["frame"]], self.named = fields["decisions"], max(self.named, fields["frame"])
+        self.records[fields["frame"]] = self.records.get(fields["frame"], []) + fields["decisions"]
+        self.named = max(self.named, fields["frame"])
         for decision in fields["decisions"]:
             seat = decision["seat"]
             need(seat in self.members, f"seat {seat} is ruled on after its removal")

@@ -6,7 +6,7 @@ from math import inf
 from . import abandonment, codec
 from .holds import spare, was_held_up
 from .log import QUORUM, Invalid
-from .record import EQUIVOCATIONS, GHOSTWRITERS, SECOND, counted, dropped_by, only, told
+from .record import EQUIVOCATIONS, GHOSTWRITERS, SECOND, Record, counted, dropped_by, only, told
 from .signing import digest
 
 CHECKS = []
@@ -168,12 +168,24 @@ def the_heard_are_kept(race):
                 yield f"seat {seat} was timed out, though never unheard for 10 s"
 
 
+def is_a_forfeit(race: Record, frame: int, recorded: list[dict[str, object]]) -> bool:
+    """Whether those are removals for want of a countersignature. With no finish, a certificate shows the last frame."""
+    last = race.statement.get("frame", max((e["frame"] for _, e in race.honest_events("checkpoint")), default=None))
+    if frame - 1 != last or last not in race.roll.frames:
+        return False
+    awaited = race.awaited if race.finished else race.roll.frames[last].forfeits
+    due = [{"seat": seat, "change": "remove", "frame": max(0, at), "why": "timed_out"} for seat, at in awaited.items()]
+    return all(decision in due for decision in recorded)
+
+
 @check
 def records_follow_from_the_marks(race):
     """The log's decisions are the roll's, in its order, and a finish waits for all up to its last frame."""
     before, last = -inf, race.statement.get("frame", inf)
     records = race.longest_log.records if race.longest_log else {}
     for done, (frame, recorded) in enumerate(records.items()):
+        if race.longest_log.version > 6 and is_a_forfeit(race, frame, recorded):
+            continue
         # The roll has no meaning beyond a frame for which a seat signed two cells, and with no disk there is no replay.
         if frame >= race.forked_at or frame not in race.roll.frames and (race.roll.is_forked or race.no_disk_is_good):
             race.skipped["records beyond a fork or with no replay"] = len(records) - done
@@ -182,8 +194,12 @@ def records_follow_from_the_marks(race):
             yield f"the record of frame {frame} has {recorded}, and the replays prove nothing from {race.roll.stopped}"
             return
         steps = [(step, decision) for step, decision in race.roll.decisions if before < step <= frame]
-        due = [it for step, it in steps if step <= last or it["change"] == "remove" and it in recorded]
-        if recorded != due or steps[-1][0] != frame:
+        due = [
+            it
+            for step, it in steps
+            if step <= last or race.longest_log.version <= 6 and it["change"] == "remove" and it in recorded
+        ]
+        if recorded != due or not steps or steps[-1][0] != frame:
             yield f"the record of frame {frame} has {recorded}, and the marks give {steps}"
         before = frame
     for step, decision in race.roll.decisions if race.finished else []:

@@ -210,6 +210,13 @@ class Record:
         return [at if at >= 0 else inf for (at,) in struct.iter_unpack("<i", bytes.fromhex(self.statement["payload"]))]
 
     @cached_property
+    def awaited(self) -> dict[int, int]:
+        """The seats that must countersign the last frame, each with the frame from which it is otherwise removed."""
+        last = self.roll.frames.get(self.statement["frame"]) if self.finished else None
+        forfeits = last.forfeits.items() if last else []
+        return {seat: max(0, since) for seat, since in forfeits if self.crossed[seat] >= last.idle_since[seat]}
+
+    @cached_property
     def rulings(self):
         """The longest list of rulings that an honest process reported."""
         return max((only(events, "ruling") for _, events in self.lives), key=len, default=[])

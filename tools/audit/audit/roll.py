@@ -24,6 +24,8 @@ class Frame(NamedTuple):
     charged: list
     sitting_out: set
     racing_on: set  # after the step, and before any ruling about this frame
+    idle_since: list  # the frame since which each seat has been out, or back with no input of its player's
+    forfeits: dict  # from when each seat is removed if this frame is the last, and it does not countersign
 
 
 class Unproved(Exception):
@@ -48,6 +50,7 @@ class Place:
     returned: int = FIRST_FRAME - BETWEEN_RETURNS
     returns_in_vain: int = 0
     left: int = None
+    idle_since: int = None
 
     @property
     def says(self):
@@ -73,7 +76,8 @@ class Roll:
         self.log, self.signed = log, signed
         self.members = set(log.seats)
         self.places = [
-            Place(term=0, counted=FIRST_FRAME - 1) if life else Place() for life in log.rulings[0]["start"]["lives"]
+            Place(term=0, counted=FIRST_FRAME - 1) if life else Place(idle_since=FIRST_FRAME)
+            for life in log.rulings[0]["start"]["lives"]
         ]
         self.places += [Place() for _ in log.seats[len(self.places) :]]
         self.frames, self.digest, self.budgets = {}, bytes(16), Budgets(len(self.places))
@@ -149,7 +153,18 @@ class Roll:
         self.readmit_the_ready(frame, marks)
         inputs = [counted[seat][0] if seat in counted else None for seat in range(len(self.places))]
         charged, sitting_out = list(self.budgets.charged), self.budgets.sitting_out(frame)
-        self.frames[frame] = Frame(inputs, self.digest, marks, charged, sitting_out, self.active)
+        idle_since = [place.idle_since for place in self.places]
+        forfeits = {
+            seat: since for seat in self.members if (since := self.forfeits_from(seat, frame, played)) is not None
+        }
+        self.frames[frame] = Frame(inputs, self.digest, marks, charged, sitting_out, self.active, idle_since, forfeits)
+
+    def forfeits_from(self, seat: int, frame: int, played: set[int]) -> int | None:
+        place = self.places[seat]
+        if seat not in played:
+            return place.since if place.term is None else place.idle_since
+        is_undriven = place.left is None and place.idle_since is not None and place.idle_since <= frame
+        return place.idle_since if is_undriven else None
 
     def count(self, frame, played, counted):
         news = [
@@ -163,6 +178,8 @@ class Roll:
             place = self.places[seat]
             if seat in counted:
                 place.last, place.counted, place.returns_in_vain = counted[seat], frame, 0
+                if place.says["stance"] == "racing" and place.left is None:
+                    place.idle_since = None
             place.arrears = max(0, place.arrears + (-1 if seat in counted else MADE_UP_BY))
 
     def release_leavers(self, frame, counted):
@@ -243,6 +260,8 @@ class Roll:
 
     def suspend(self, seat, after, step):
         self.places[seat].term, self.places[seat].since = None, after + 1
+        if self.places[seat].idle_since is None:
+            self.places[seat].idle_since = after + 1
         self.decide(step, seat, "suspend", after + 1, "late")
 
     def remove(self, seat, after, why):

@@ -22,6 +22,7 @@ KINDS = {
     "join_request": (5, codec.JOIN_REQUEST),
     "complaint": (6, codec.COMPLAINT),
     "presence": (7, codec.PRESENCE),
+    "countersign": (8, codec.COUNTERSIGN),
 }
 
 

@@ -5,7 +5,7 @@ import json
 import subprocess
 from collections.abc import Callable
 
-from . import draw, figures, promises, voting, wire
+from . import draw, figures, finish, promises, voting, wire
 from .log import Invalid, verify
 from .record import SECOND, Record, only
 
@@ -38,9 +38,19 @@ QUEUED["seat"] = [{"seat": 7, "queue_ms": 600}]
 # Seats 4 to 6 are struck. Then 7 leaves, and is needed to the end.
 STRUCK = scenario("struck", 8, kill(5, 2.5, 60.0) | {"seats": [4, 5, 6]}, {"kind": "quit", "seats": [7], "at_s": 4.0})
 ABANDONED = scenario("abandoned", 12, {"kind": "kill", "seats": [4, 5, 6, 7], "at_s": 5.0})
-GOOD = (EVENTFUL, VOID, QUEUED, STRUCK, ABANDONED)
+# At the finish the game of seat 6 has hung, and seat 7 is cut off for a while.
+AWAY = scenario(
+    "away",
+    8,
+    {"kind": "hitch", "seats": [6], "at_s": 3.0, "for_s": 60.0},
+    {"kind": "cut", "seats": [7], "at_s": 6.0, "for_s": 6.0},
+)
+GOOD = (EVENTFUL, VOID, QUEUED, STRUCK, ABANDONED, AWAY)
 # Three seats that fall silent at once leave the verdicts undecided, and so bring about halts and a strike.
-PROXIED = scenario("spoiled", 12, kill(5, 3.0, 2.0) | {"seats": [3, 4, 5]})
+# Later one of them is out at the finish.
+PROXIED = scenario(
+    "spoiled", 12, kill(5, 3.0, 2.0) | {"seats": [3, 4, 5]}, {"kind": "cut", "seats": [3], "at_s": 10.0, "for_s": 6.0}
+)
 NONSENSE = "ab" * 32
 
 
@@ -197,11 +207,20 @@ def fork_on_a_slow_line(race):
     race.faults.append({"kind": "delay", "ms": 400, "seats": [7]})
 
 
+def forfeit_as(**fields: object) -> Callable[[Record], None]:
+    return lambda race: race.log.records[race.statement["frame"] + 1][0].update(fields)
+
+
 def give_up_at_once(race):
     change(7, "end", outcome="no_quorum", t=race.spell(2)[0] + SECOND)(race)
 
 
 FOLDERS = [
+    (finish.the_absent_keep_no_place, AWAY, lambda race: race.statement.update(removed=[])),
+    (finish.the_absent_keep_no_place, AWAY, lambda race: race.fault_times.pop()),
+    (promises.the_punctual_return, AWAY, lambda race: race.statement["removed"].append(7)),
+    (promises.records_follow_from_the_marks, AWAY, forfeit_as(seat=0)),
+    (promises.records_follow_from_the_marks, AWAY, forfeit_as(frame=1)),
     (promises.a_slow_line_hides_no_fork, EVENTFUL, fork_on_a_slow_line),
     (promises.nobody_is_last_for_giving_up, EVENTFUL, give_up_at_once),
     (promises.places_follow_from_the_line, EVENTFUL, rank_first(7)),
@@ -485,6 +504,9 @@ WIRE = [
     (wire.settled_inputs_are_the_signed_ones, second_input),
     (wire.certificates_were_voted, lambda seen: setattr(seen, "sightings", seen.signed("vote"))),
     (wire.certificates_were_voted, other_digest),
+    (finish.places_are_countersigned, forget("countersign")),
+    (finish.only_certified_states_are_countersigned, resight("countersign", body={"state": NONSENSE})),
+    (finish.only_certified_states_are_countersigned, resight("countersign", t=0)),
     (wire.results_are_saved_before_the_end, lambda seen: seen.saved.update({0: seen.saved[0] + 60 * SECOND})),
     (wire.results_are_saved_before_the_end, lambda seen: seen.syncs.update({0: []})),
     (wire.uploads_are_not_understated, lambda seen: seen.datagrams.extend(seen.datagrams[1000:3000])),

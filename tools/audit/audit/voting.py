@@ -235,7 +235,9 @@ def all_who_race_on_had_halted(wire):
     strikes = wire.decisions[0].strikes
     for turn, (height, after, out) in enumerate(strikes):
         by = after - wire.decisions[0].rulings[height]["strike_out"]["kept"]
-        halted = {s.seat for s in wire.sightings if s.kind == "halt" and s.body["turn"] == turn and s.body["after"] <= by}
+        halted = {
+            s.seat for s in wire.sightings if s.kind == "halt" and s.body["turn"] == turn and s.body["after"] <= by
+        }
         struck = out.union(*(seats for _, frame, seats in strikes[:turn] if frame == after))
         if after in wire.roll.frames and (rest := wire.roll.frames[after].racing_on - struck - halted):
             yield f"{rest} had not halted by the strike after frame {after}, and are not struck"

@@ -43,7 +43,7 @@ def signatures_in(part):
         yield from signatures_in(fields)
     elif kind == "inputs":
         yield "run", *fields["run"].values()
-    elif kind in ("join_request", "complaint", "halt", "vote", "checkpoint", "presence"):
+    elif kind in ("join_request", "complaint", "halt", "vote", "checkpoint", "presence", "countersign"):
         yield kind, *fields.values()
     elif kind in ("polka", "ruled"):
         yield from (("vote", seat, fields["body"], signature) for seat, signature in fields["signatures"])
