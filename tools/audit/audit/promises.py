@@ -159,7 +159,7 @@ def the_heard_are_kept(race):
     def mutes(fault):
         # A peer that hears nobody gives up in the end.
         cut = fault["kind"] == "cut" and (fault.get("direction") != "in" or fault.get("for_s", inf) * SECOND > PATIENCE)
-        return cut or fault["kind"] in ("kill", "pause", "quit")
+        return cut or fault["kind"] in ("kill", "pause", "quit", "hitch")
 
     for seat in set(race.honest) - race.named("absent"):
         for ruling in (ruling for ruling in race.rulings_on(seat, "remove") if ruling["why"] == "timed_out"):
@@ -620,13 +620,18 @@ def signers_agree(race):
         yield "the result's hash is not the race's"
 
 
+def has_hung(race: Record, seat: int, t: int) -> bool:
+    """Whether its game had by then not run for the window."""
+    return any(fault["kind"] == "hitch" and min(off, t) - on > WINDOW for fault, on, off in race.spells(seat))
+
+
 @check
 def ends_are_true(race):
     for seat, end in race.honest_events("end"):
         true = {
             race.statement["outcome"]: seat in race.results or seat in race.bad_disks,
             "removed": bool(race.rulings_on(seat, "remove")),
-            "left": seat in race.named("quit"),
+            "left": seat in race.named("quit") or has_hung(race, seat, end["t"]),
             "no_quorum": True,
         }
         if race.only_printed:
@@ -653,7 +658,7 @@ def quorum_stays(race):
         ):
             gone.add(seat)
     for fault in race.faults:
-        if fault["kind"] in ("pause", "cut", "delay") and fault.get("for_s", inf) > 30:
+        if fault["kind"] in ("pause", "cut", "delay", "hitch") and fault.get("for_s", inf) > 30:
             gone |= set(fault["seats"])
     at_start = {seat for f in race.faults if f.get("at_start") or f["kind"] == "absent" for seat in f["seats"]}
     members = set(race.seats) - {ruling["seat"] for ruling in race.rulings if ruling["kind"] == "remove"}
