@@ -252,6 +252,17 @@ def settled_frames_are_final(race):
                 break
 
 
+def nearly_all_had_failed(race: Record, seat: int, by: int) -> bool:
+    """Whether all of its jurors but one of six or more had by then been in trouble at once. That one could be a liar."""
+    spells = [(other, on, off) for other in race.seats for _, on, off in race.spells(other)]
+    for t in (on for _, on, _ in spells if on <= by):
+        frame = max((frame for frame, settled in race.first_settled.items() if settled <= t), default=0)
+        jurors = race.racing(frame) - {seat}
+        if len(jurors) >= 6 and len(jurors - {other for other, on, off in spells if on <= t < off}) <= 1:
+            return True
+    return False
+
+
 @check
 def good_lines_keep_the_fixed_delay(race):
     """Whatever anyone else does. A line is not good within 20 s of a hold of its own process, or of the proxy."""
@@ -261,6 +272,7 @@ def good_lines_keep_the_fixed_delay(race):
         good = seat in race.steady and is_on_a_good_line(race, seat)
         # If all the others are in trouble, nobody can tell whose line it is.
         good &= any(other != seat and is_on_a_good_line(race, other) for other in race.steady)
+        good &= not nearly_all_had_failed(race, seat, line["t"])
         # Only what passes for a queue on its own line earns over 10 frames more.
         most = 16 if good and not held else 22
         good &= not race.scenario["network"].get("outage_ms")

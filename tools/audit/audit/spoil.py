@@ -45,7 +45,9 @@ AWAY = scenario(
     {"kind": "hitch", "seats": [6], "at_s": 3.0, "for_s": 60.0},
     {"kind": "cut", "seats": [7], "at_s": 6.0, "for_s": 6.0},
 )
-GOOD = (EVENTFUL, VOID, QUEUED, STRUCK, ABANDONED, AWAY)
+# So many are paused at once that the other two can't tell whose lines have failed.
+FROZEN = scenario("frozen", 8, {"kind": "pause", "seats": [2, 3, 4, 5, 6, 7], "at_s": 3.0, "for_s": 0.5})
+GOOD = (EVENTFUL, VOID, QUEUED, STRUCK, ABANDONED, AWAY, FROZEN)
 # Three seats that fall silent at once leave the verdicts undecided, and so bring about halts and a strike.
 # Later one of them is out at the finish.
 PROXIED = scenario(
@@ -207,6 +209,15 @@ def fork_on_a_slow_line(race):
     race.faults.append({"kind": "delay", "ms": 400, "seats": [7]})
 
 
+def pause_in_two_groups(race: Record) -> None:
+    race.faults.append(race.faults[0] | {"seats": [race.faults[0]["seats"].pop()]})
+    race.fault_times += [line | {"fault": 1, "t": line["t"] - 2 * SECOND} for line in race.fault_times]
+
+
+def delay_before_the_pause(race: Record) -> None:
+    race.traces[0].insert(1, {"ev": "delay", "t": race.spell(0)[0] - SECOND, "frames": 7})
+
+
 def forfeit_as(**fields: object) -> Callable[[Record], None]:
     return lambda race: race.log.records[race.statement["frame"] + 1][0].update(fields)
 
@@ -221,6 +232,9 @@ FOLDERS = [
     (promises.the_punctual_return, AWAY, lambda race: race.statement["removed"].append(7)),
     (promises.records_follow_from_the_marks, AWAY, forfeit_as(seat=0)),
     (promises.records_follow_from_the_marks, AWAY, forfeit_as(frame=1)),
+    (promises.good_lines_keep_the_fixed_delay, FROZEN, lambda race: race.faults[0]["seats"].pop()),
+    (promises.good_lines_keep_the_fixed_delay, FROZEN, pause_in_two_groups),
+    (promises.good_lines_keep_the_fixed_delay, FROZEN, delay_before_the_pause),
     (promises.a_slow_line_hides_no_fork, EVENTFUL, fork_on_a_slow_line),
     (promises.nobody_is_last_for_giving_up, EVENTFUL, give_up_at_once),
     (promises.places_follow_from_the_line, EVENTFUL, rank_first(7)),
