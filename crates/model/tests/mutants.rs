@@ -159,6 +159,7 @@ mutants! {
     any_presence_will_do breaks SettledIsFinal in |_| plots::an_heir_hears_an_old_presence();
 
     only_decided_frames_need_witnesses breaks FramesHaveWitnesses in a_restart(Design::on_holders(3));
+    streams_end_where_the_voter_is breaks FramesHaveWitnesses in a_restart(Design::on_holders(3));
     one_witness_will_do breaks FramesHaveWitnesses in a_restart(Design::on_holders(6));
 
     jury_under_a_quorum breaks ADropTakesAQuorum in holders(8, 1);

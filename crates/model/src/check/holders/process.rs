@@ -242,10 +242,19 @@ impl Process {
         self.note_report(public, &public.reports[index]);
     }
 
+    /// Those that it has heard of the reports from that one on.
+    pub fn reports_since<'a>(
+        &'a self,
+        public: &'a Public,
+        first: usize,
+    ) -> impl Iterator<Item = &'a Report> {
+        let heard = self.heard.0.iter().flatten().flatten().flatten();
+        heard.filter(move |&&index| index >= first).map(|&index| &public.reports[index])
+    }
+
     /// The reports that are of admitted processes, by no longer a log than its own.
     pub fn words<'a>(&'a self, public: &'a Public) -> impl Iterator<Item = &'a Report> {
-        let heard = self.heard.0.iter().flatten().flatten().flatten();
-        heard.map(|&index| &public.reports[index]).filter(move |its| {
+        self.reports_since(public, 0).filter(move |its| {
             (self.log(public).latest(its.by.0) == its.by.1 || !keeps("old_life_counts"))
                 && (its.height <= self.height || !keeps("longer_log_counts"))
         })

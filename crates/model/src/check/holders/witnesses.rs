@@ -8,7 +8,7 @@ use skidline_sync::{Frame, Seat, Seats};
 
 use super::code::keeps;
 use super::process::Process;
-use super::signed::{BASE, Public, Step};
+use super::signed::{Public, Step};
 use super::world::{Opening, World};
 use super::{Design, Findings, sample};
 use crate::check::Claim;
@@ -47,19 +47,34 @@ pub fn replace(design: Design, seeds: Range<u64>) -> Findings {
 }
 
 impl Process {
-    /// The last frame with an input of `seat` that may be final on this process's word or holdings.
-    fn had_a_hand_in(&self, public: &Public, seat: Seat) -> Frame {
+    /// How far the last life of an active `seat` may have settled frames that no voter has decided. Reports are fresh from `since` on.
+    ///
+    /// Such a frame is not beyond the end of any racer's stream. A racer with no fresh report is taken to be heard only through others.
+    fn may_stand_on_holders(&self, public: &Public, seat: Seat, since: usize) -> Option<Frame> {
         let roll = self.present(public);
+        let held = |of| self.follows(public, &roll, of);
+        let fresh =
+            Vec::from_iter(self.reports_since(public, since).filter(|its| its.by.0 != seat));
+        let end = |of: Seat| {
+            let reported = fresh
+                .iter()
+                .map(|its| its.held[of])
+                .filter(|it| it.0 == held(of).0 && keeps("streams_end_where_the_voter_is"));
+            reported.fold(held(of), Ord::max).1
+        };
+        let heard: Seats = fresh.iter().map(|its| its.by.0).chain([self.seat]).collect();
+        let ends = (roll.active() & heard).iter().map(end);
         let is_owed =
             public.design.releases_on_holders && keeps("only_decided_frames_need_witnesses");
-        let held =
-            (is_owed && roll.term(seat).is_some()).then(|| self.follows(public, &roll, seat).1);
-        held.unwrap_or(BASE).max(roll.last_counted(seat).0)
+        roll.term(seat).filter(|_| is_owed).map(|_| ends.fold(held(seat).1, Frame::min))
     }
 
     /// Whether it would vote to replace the process of `seat`, with no need of the exceptions for those who can give no word.
-    pub fn has_witnesses(&self, public: &Public, seat: Seat) -> bool {
-        let (lineup, stood) = (&self.log(public).lineup, self.had_a_hand_in(public, seat));
+    pub fn has_witnesses(&self, public: &Public, seat: Seat, since: usize) -> bool {
+        let (lineup, counted) =
+            (&self.log(public).lineup, self.present(public).last_counted(seat).0);
+        let stood =
+            self.may_stand_on_holders(public, seat, since).map_or(counted, |it| it.max(counted));
         let words = self.words(public).filter(|its| its.word.is_some_and(|it| it.0 >= stood));
         let witnesses: Seats = words.map(|its| its.by.0).chain([self.seat]).collect();
         let witnesses = (witnesses | public.obliging) & lineup.members().without(seat);

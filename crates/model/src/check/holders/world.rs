@@ -39,6 +39,8 @@ struct Settled {
     /// The seats whose first lives have settled it, and every seat once a second life has.
     by: Seats,
     height: usize,
+    /// How many reports had been sent by then.
+    reports: usize,
 }
 
 /// Who had settled a frame that is undone, and the height of the first log by which anyone did.
@@ -331,7 +333,14 @@ impl World {
         );
         let (digest, played, counted) =
             (roll.digest(), roll.played(), roll.played() - roll.dropped());
-        self.settled.push(Settled { digest, played, counted, by, height: process.height });
+        self.settled.push(Settled {
+            digest,
+            played,
+            counted,
+            by,
+            height: process.height,
+            reports: public.reports.len(),
+        });
         let unknown = &public.log().strikes[process.log(public).strikes.len()..];
         if unknown.iter().any(|it| self.loss(it).is_some()) {
             self.judge_loss((by, process.height));
@@ -486,8 +495,12 @@ impl World {
     pub fn would_replace(&mut self, seat: Seat) -> bool {
         let (public, lineup) = (&self.public, &self.public.log().lineup);
         let others = self.processes.iter().filter(|it| it.seat != seat);
-        let votes =
-            |it: &&Process| self.is_voter(it) && it.heir.is_past && it.has_witnesses(public, seat);
+        // A seat is replaced only once it has been silent for longer than a report stays fresh.
+        let since =
+            self.settled.iter().rfind(|it| it.counted.contains(seat)).map_or(0, |it| it.reports);
+        let votes = |it: &&Process| {
+            self.is_voter(it) && it.heir.is_past && it.has_witnesses(public, seat, since)
+        };
         let is_carried = self.carries(others.clone().filter(votes).count());
         let last = self.settled.iter().rposition(|it| it.counted.contains(seat));
         if let Some(last) = last.filter(|_| is_carried && self.opening.liars.is_empty()) {
