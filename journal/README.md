@@ -65,6 +65,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [big-states](big-states.md) | A rejoin gets what fast lines can spare, found with no queue. |
 | | [returns](returns.md) | A poor line loses more inputs so that others stall less. Why returns got slower, and a patch that mends part of it. |
 | | [lost-quorum](lost-quorum.md) | After the window a player may leave at once or finish unranked with those in touch, and to the rest has crashed. |
+| | [tie-breaker](tie-breaker.md) | No arbiter for when half go: it gives duels a result, but saves no race of eight, and lets one liar get two papers. |
 | | [frozen](frozen.md), [twelve](twelve.md) | Old versions are read by a crate that uses no other. Twelve seats, on a wire with room for sixteen. |
 | **Checking** | [simulator](simulator.md), [processes](processes.md) | One network model, for a virtual clock and for real processes. |
 | | [population](population.md) | Designs are compared on races as players really have them. |
@@ -92,6 +93,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [final-figures](final-figures.md) | The simulated figures on a fresh seed, beside version 4 and GGRS. |
 | [promises-on-9ac88b22](promises-on-9ac88b22.md), [promises-on-efde7019](promises-on-efde7019.md), [promises-on-8093685b](promises-on-8093685b.md), [promises-on-5b4cea25](promises-on-5b4cea25.md), [promises-past-runs](promises-past-runs.md) | The promises, checked on the releases of versions 5 and 6. |
 | [version-6](version-6.md), [when-a-leaver-may-go](when-a-leaver-may-go.md), [one-more-word](one-more-word.md), [detours](detours.md), [sticks](sticks.md) | What is behind the fixes of version 6. |
+| [join/model-and-audit](join/model-and-audit.md) | The model, the fuzzers and the audit in version 7, and two holes that the model found. |
 | [unreleased](unreleased.md) | Work that is only in the history. |
 
 ## Decisions that were replaced

@@ -7,11 +7,12 @@ the protocol's description when halts and strikes came, and `budgets.py` follows
 not that the rules are right. What is demanded of a race still comes from the promises.
 
 ```sh
-tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines|homes|failures|players] target/release/skidline
+tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines|homes|failures|large|players] target/release/skidline
+tools/audit/run target/release/skidline --saved FOLDER...      # races that `skidline race` or `sim` has written
 ```
 
-32 races took 71 s on 8 cores. It exits with 1 on any violation, and keeps the folders of those races. It knows only the present
-version of the protocol, and of a result of another it says that, and judges nothing. Its `skipped` line counts what a check had before it and could not judge,
+32 races took 71 s on 8 cores. It exits with 1 on any violation, and keeps the folders of those races. It runs races of the present
+version of the protocol, and also reads saved ones of version 6. Of a result of another it says that, and judges nothing. Its `skipped` line counts what a check had before it and could not judge,
 such as the frames after a fork, or claims of a term whose admission no file has.
 
 - **Launched races** run under `skidline race`, on scenarios from `draw.py`: every fault and lie, overlapping, at the
@@ -32,12 +33,12 @@ such as the frames after a fork, or claims of a term whose admission no file has
   empty disks, pauses, one-way cuts, leavers, voters whose votes come late, and disks that are stuck, full or no folder at all.
 - **`--deck players`** has what players do, in the same four sizes and half behind the proxy: they quit in a temper, close the lid, share a
   router, have a disk fill up in mid-race, walk out together, leave a race that is held up, and race on poor lines.
-- **Every run spoils good records** in 113 ways, at least one for each check, and fails if one goes unnoticed. That
+- **Every run spoils good records** in about 150 ways, at least one for each check, and fails if one goes unnoticed. That
   caught a check of ours that passed when a vote was missing altogether.
 
 ## Promises and evidence
 
-The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, proxied races only) and `figures.py` (F).
+The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, proxied races only), `finish.py` (both) and `figures.py` (F).
 
 | promise | made in | check | finding |
 |---|---|---|---|
@@ -69,6 +70,7 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | No disk holds up a race or ends it, and a result that is not saved is named | formats | P `a_bad_disk_is_named`, and every check of a steady seat | |
 | Only a certified snapshot is loaded | promise 4 | P `loads_are_certified` | 4 |
 | Back within 10 s is readmitted, or sits out a penalty; later is removed and ranked last | promise 4 | P `the_punctual_return`, `the_late_are_refused`, `the_removed_rank_last` | **1**, 10 |
+| A seat that is out at the last frame keeps its place only if it was there, and has signed for it | protocol | P `the_absent_keep_no_place`, W `places_are_countersigned`, `only_certified_states_are_countersigned` | |
 | The result's charges follow from the blame in the marks | protocol | P `charges_follow_from_the_marks`, by `budgets.py` | |
 | A removed seat that is in touch is told | promise 4 | P `the_refused_are_told` | |
 | A restarted process signs nothing before its admission, and loads a snapshot before it races or votes | protocol | W `only_admitted_lives_sign`, `restarted_voters_catch_up_first`, P `the_race_is_run_once` | |
@@ -99,7 +101,7 @@ has no physics (equal hashes show that all screens play it alike, and `tests/fau
 (`fuzz/` has those); the game's own ranking and who had crossed the line (left to `skidline replay`); the bounds on stall,
 freeze and lag, with a liar or without, since a busy machine moves those too; the bystander figures; the lock on a polka that a peer did not
 precommit, the search for forks and the shares of the uplink, except by their outcome; that lines settled by a decision which was never recorded agree between seats;
-`rejoin_ms` in races with several faults; races with another `[config]`; displays, hitches and hung games;
+`rejoin_ms` in races with several faults; races with another `[config]`; displays; hitches and hung games, but in the simulator;
 floods on a limited downlink; new addresses behind the proxy; a power loss (only the order of the syncs); a second start when
 clocks are set back; the NAT transport and the C
 interface; that a void names its cheater when a forked verdict leaves seats stuck (only unit tests try that); how far a cheater sees

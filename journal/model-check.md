@@ -164,13 +164,13 @@ Nine mutants survive, and two tests say so.
 
 ## What a race is rated by
 
-Three small models run the library's `Checkpoints` and `History`. No claim broke in them.
+Four small models run the library's `Checkpoints` and `History`. No claim broke in them.
 
 | model | what it draws | runs | claims | mutants, all caught |
 |---|---|--:|---|---|
 | `fairness` | ten checkpoints, some unfair; a minority's bits; the order and loss of votes; 2 to 12 seats | 22,000 | unfair standings are in no record or void; liars erase none; the bit costs no certificate | any certificate is fair, or any that is not unfair; a void takes any; one that is not fair is unfair; no unfair votes\* |
 | `duel` | when the third seat's removal is made and recorded; a rival's missing, wrong or unfair votes, or one glitch | 20,000 | standings are two intervals old at most; an honest duel doesn't stop | any certificate counts; three intervals, or one; counted from the roll's removal |
-| `out_at_the_finish` | how far ahead each honest mark was signed; liars' marks; a lost vote; 3 to 12 seats | 2,000 | the seat is removed just if it had quit; its window closes | marks from 139 frames on; a limit of 73 frames over; a quitter votes\* |
+| `finish`, `time_out` | [the countersignature](join/model-and-audit.md#the-countersignature), and what liars can say of a seat that is out; 2 to 12 seats | 35,300 | a place is signed for; only the absent forfeit or time out; the finish comes | 21 |
 
 They take it as known who may have given up, and leave out a duel's second vote. The simulator has rows for both.
 
