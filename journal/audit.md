@@ -33,7 +33,7 @@ such as the frames after a fork, or claims of a term whose admission no file has
   empty disks, pauses, one-way cuts, leavers, voters whose votes come late, and disks that are stuck, full or no folder at all.
 - **`--deck players`** has what players do, in the same four sizes and half behind the proxy: they quit in a temper, close the lid, share a
   router, have a disk fill up in mid-race, walk out together, leave a race that is held up, and race on poor lines.
-- **Every run spoils good records** in about 150 ways, at least one for each check, and fails if one goes unnoticed. That
+- **Every run spoils good records** in 135 ways, at least one for each check, and fails if one goes unnoticed. That
   caught a check of ours that passed when a vote was missing altogether.
 
 ## Promises and evidence

@@ -218,6 +218,10 @@ def delay_before_the_pause(race: Record) -> None:
     race.traces[0].insert(1, {"ev": "delay", "t": race.spell(0)[0] - SECOND, "frames": 7})
 
 
+def stay_cut_off(race: Record) -> None:
+    race.fault_times[:] = [line for line in race.fault_times if line["on"]]
+
+
 def forfeit_as(**fields: object) -> Callable[[Record], None]:
     return lambda race: race.log.records[race.statement["frame"] + 1][0].update(fields)
 
@@ -228,7 +232,7 @@ def give_up_at_once(race):
 
 FOLDERS = [
     (finish.the_absent_keep_no_place, AWAY, lambda race: race.statement.update(removed=[])),
-    (finish.the_absent_keep_no_place, AWAY, lambda race: race.fault_times.pop()),
+    (finish.the_absent_keep_no_place, AWAY, stay_cut_off),
     (promises.the_punctual_return, AWAY, lambda race: race.statement["removed"].append(7)),
     (promises.records_follow_from_the_marks, AWAY, forfeit_as(seat=0)),
     (promises.records_follow_from_the_marks, AWAY, forfeit_as(frame=1)),
