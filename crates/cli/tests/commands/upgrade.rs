@@ -64,6 +64,32 @@ fn and_so_it_does_on_those_of_version_6() {
 }
 
 #[test]
+fn and_on_those_of_version_7() {
+    assert_commands_print_what_they_did(&saved_by("protocol-7"));
+}
+
+/// A zip from macOS has a `._` file beside each, and a Windows editor adds a byte-order mark.
+#[test]
+fn a_desync_of_version_7_is_found_and_replayed_as_saved_and_as_a_player_sends_it() {
+    let bench = saved_by("protocol-7");
+    let said = |folder| {
+        let found = bench.start(&format!("desync {folder}")).finish().stdout;
+        String::from_utf8(found).unwrap() + &bench.ok(&format!("replay {folder}"))
+    };
+    let plain = said("divergent");
+    assert!(plain.contains("seat-3: first differs from this machine in frame 150"), "{plain}");
+    assert!(plain.contains("karts[0].distance is 3745270, not 3745260"), "{plain}");
+    for name in ["seat-0.replay", "seat-0.result.json", "seat-3.diverged-240.own"] {
+        bench.write(&format!("divergent/._{name}"), "\0\x05\x16\x07Mac OS X\n");
+    }
+    assert_eq!(said("divergent"), plain);
+    let replay = bench.read("divergent/seat-0.replay").replace('\n', "\r\n");
+    bench.write("divergent/seat-0.replay", &format!("\u{feff}{replay}"));
+    assert_eq!(said("divergent"), plain);
+    saved_by("saved-by-5b4cea25").fails("desync player", 2, "name the folder of one race");
+}
+
+#[test]
 fn all_that_version_5_saved_is_checked_by_its_rules_and_says_so() {
     let bench = saved_by("saved-by-5b4cea25");
     let replays = ["eight", "twelve", "removal", "void"]
