@@ -84,3 +84,21 @@ fn no_strike_comes_before_a_frame_that_the_log_has_named() {
     assert_eq!(floor(&[strike("7", 10), suspend("6", 20)]), Some(20));
     assert_eq!(floor(&[suspend("6", 20), strike("", 30)]), Some(30));
 }
+
+#[test]
+fn a_log_has_only_the_strike_of_its_version_and_both_put_a_seat_out_alike() {
+    let bare = Ruling::BareStrike { after: Frame(9), out: seats("7") };
+    let is_next = |(protocol, ruling): (u32, &Ruling)| {
+        let mut field = Field::after(&[]);
+        field.log.protocol = protocol;
+        field.log.is_next(&field.entry("01234", ruling.clone()), &field.context)
+    };
+    let kept = strike("7", 9);
+    assert_eq!(
+        [(6, &bare), (6, &kept), (7, &bare), (7, &kept)].map(is_next),
+        [true, false, false, true]
+    );
+    let [then, now] = [bare, kept].map(|it| Field::after(&[it]).log);
+    assert_eq!(then.lineup().amendments(), now.lineup().amendments());
+    assert_eq!((then.lineup().turn(), then.height_for_absence_of(seat(7))), (1, Some(2)));
+}
