@@ -14,6 +14,14 @@ on the frames that the last life had a hand in (`policy/proposals.rs::lacks_witn
 
 At first one other member was enough. Among six or more, the last two could then vouch for each other and be replaced together. Now the witnesses must be more than the members less a quorum, so that one of them votes on whichever admission comes next.
 
+## Beside holders
+In version 7 a frame also stands once each of its cells has enough holders. The last life may then have settled a frame that no voter has decided, so its last counted input says too little. The model undid such a frame among three, within 61 runs.
+But over half hold that life's own cell of the frame, so one of them votes on its admission. The witnesses must therefore have come as far as the voter holds that stream, while the seat is racing.
+
+That alone stopped two races for good (`restarts-one-at-a-time`, `a-restart-beside-a-hung-leaver`): in a standstill nobody can decide so far. A frame on holders needs every racer's cell, so it is not beyond the end of any racer's stream.
+The bound is now the least of those ends, each by the most that this peer holds or any fresh report does (`may_have_stood_on_holders`). A liar can understate its own end only if no other holder of its cell is heard.
+To wait 2 s for a standstill instead was not built: the first of those races leaves half a second.
+
 ## What is left
 While the last life is still heard, one witness does. Its word goes on, so far members never caught up with it, and no admission came.
 The rule does not wait if new processes make up the quorum, since their word may never come. At first it did not wait for leavers either, whose games may have hung. That now holds only for a leaver that has the cells, and still no word on them.
