@@ -35,5 +35,7 @@ By reasoning, a newcomer is in about two round trips later, one for each end's p
 Both sides had added lines for twelve seats, under two names, and drew the same networks with them. The release's check of calm races is kept, with the case's own input delay for its 6.
 Its ranked races over ICE and TURN need the league's relays, and are left out.
 
-## A test that changed
-The saved race with a desync was of a version that was never released. Its checks now run on the fresh race of `a_glitch_leaves_both_states_for_comparing`. They name the field, and no longer its two values.
+## What failed
+The saved race with a desync was of a version that was never released, so its checks were moved to a fresh race with a glitch. That failed at once, since a glitch strikes a kart at random. They run on `fixtures/protocol-7`.
+
+The rig's `wide/p12-stick-blow` noted a return of 10 s, at a load of 135 on 32 cores. By the kernel, its peers waited for a core for most of the race.

@@ -104,24 +104,9 @@ fn a_glitch_leaves_both_states_for_comparing() {
     assert_eq!([settled(4, frame), settled(0, frame)], [saved("own"), saved("certified")]);
     let mut both = events(&bench, 4, "settle").into_iter().zip(events(&bench, 0, "settle"));
     let first = both.find(|(own, right)| own["hash"] != right["hash"]).unwrap().0["frame"].take();
-    let desync = || {
-        let found = bench.start("desync race-0000").finish().stdout;
-        String::from_utf8(found).unwrap() + &bench.ok("replay race-0000")
-    };
-    let said = desync();
+    let said = String::from_utf8(bench.start("desync race-0000").finish().stdout).unwrap();
     let found = format!("seat-4: first differs from this machine in frame {first}\n");
     assert!(said.contains(&found) && !said.contains("byte "), "{said}");
-    assert!(said.contains("karts[0].distance is "), "{said}");
-
-    // As a player sends it: a zip from macOS has a `._` file beside each, and a Windows editor adds a byte-order mark.
-    for name in ["seat-0.replay", "seat-0.result.json", &format!("seat-4.diverged-{frame}.own")] {
-        bench.write(&format!("race-0000/._{name}"), "\0\x05\x16\x07Mac OS X\n");
-    }
-    assert_eq!(desync(), said);
-    let replay = bench.read("race-0000/seat-0.replay").replace('\n', "\r\n");
-    bench.write("race-0000/seat-0.replay", &format!("\u{feff}{replay}"));
-    assert_eq!(desync(), said);
-    bench.fails("desync .", 2, "name the folder of one race");
 }
 
 #[test]

@@ -1,6 +1,10 @@
 //! A game that is launched again with the same key.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use skidline_net::SeatTaken;
+use skidline_sync::{PublicKey, Time, Wake};
 
 use super::*;
 
@@ -40,7 +44,7 @@ fn a_player_that_outlives_its_party_keeps_nobody_out_of_the_next() {
 }
 
 #[test]
-fn one_beside_a_frozen_game_rejoins_from_another_port_and_the_first_falls_silent() {
+fn one_beside_a_frozen_game_rejoins_from_another_port_and_the_first_is_told() {
     let (mut parties, key) = (gather(3, udp), fresh_key());
     let invitation = parties[0].invitation();
     let race = |party: &mut Party| {
@@ -66,9 +70,36 @@ fn one_beside_a_frozen_game_rejoins_from_another_port_and_the_first_falls_silent
         frozen.abandon();
         (first, second)
     });
-    // The first has been unheard for long enough to call everyone anew, and would then have taken the links back.
     assert!(!second.is_replaced());
-    let mut second = second;
-    parties[0].send(To::All, b"again?").unwrap();
-    until(|| second.poll().filter(|it| matches!(it, Event::Message { .. })));
+}
+
+/// It counts what it is given to send.
+struct Counter(Arc<AtomicUsize>);
+
+impl Network for Counter {
+    fn send(&mut self, _: &PublicKey, _: &[u8]) {
+        self.0.fetch_add(1, Relaxed);
+    }
+    fn receive(&mut self, _: &mut dyn FnMut(&[u8], Time)) -> std::io::Result<bool> {
+        Ok(false)
+    }
+    fn wait(&mut self, wake: Wake) -> std::io::Result<()> {
+        thread::sleep(wake.at - skidline_net::now());
+        Ok(())
+    }
+}
+
+#[test]
+fn a_party_that_was_passed_over_calls_nobody_until_the_later_launch_has_gone() {
+    let (key, sent) = (fresh_key(), Arc::new(AtomicUsize::new(0)));
+    let host = Contact { key: fresh_key().public(), address: Vec::new() };
+    // Neither beats, so each is frozen.
+    let (first, second) = (launch(&key), launch(&key));
+    until(|| first.is_passed_over().then_some(()));
+    let (invitation, network) = (Invitation::open([7; 16], host), Counter(sent.clone()));
+    let party = Party::join(first, &invitation, Options::default(), network).unwrap();
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!((party.is_replaced(), sent.load(Relaxed)), (true, 0));
+    drop(second);
+    until(|| (sent.load(Relaxed) > 0).then_some(()));
 }
