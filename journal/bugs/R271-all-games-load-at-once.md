@@ -9,7 +9,7 @@ Every game's thread was busy for the same 12 s in mid-race. All ended `left`, wi
 A node takes a game that is gone for longer than the rejoin window for one that has left, whatever the others do.
 
 ## What was done
-A busy game gives up its seat only once the race has gone on for a window without it (`policy/ending.rs::has_game_forfeited`). The race can end sooner than that, so until then a game that has hung fares as a paused process does.
+A busy game gives up its seat only once the race has gone on for a window without it (`policy/player.rs::has_game_forfeited`). The race can end sooner than that, so until then a game that has hung fares as a paused process does.
 Its node signs no cells, so that the seat is out at the finish. There a seat whose game does not answer is not heard, and the result waits for its window.
 
 ## What failed

@@ -9,7 +9,7 @@ After an outage of a second, a player saw its kart cross the line and left, befo
 A suspended leaver goes by falling silent, and a time-out dates from the suspension. That was before it crossed.
 
 ## Fix
-Such a seat says nothing of its leaving until it has been readmitted (`policy/ending.rs::reports_leaving`).
+Such a seat says nothing of its leaving until it has been readmitted (`policy/player.rs::reports_leaving`).
 
 ## Tests
 The W16 row of `crates/lab/tests/bugs/table.rs`.

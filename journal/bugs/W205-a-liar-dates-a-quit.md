@@ -9,7 +9,7 @@ A seat that was out quit 1.3 s before the line, and one of eight reported a fram
 The quitter dated its quit by the furthest frame in any one report. So it took itself to have left after the finish, and voted on the last frame.
 
 ## What was done
-It goes by what more members report than can be liars, and at least two, or else by its own history (`policy/ending.rs::date_of_leave`). Removed seats no longer count.
+It goes by what more members report than can be liars, and at least two, or else by its own history (`policy/player.rs::date_of_leave`). Removed seats no longer count.
 A first trial dated the others' leaves in that way too. But there a late date is the safe one ([R39](R39-the-winner-closes-the-game.md)), so they keep the furthest. [One word](../one-word.md) goes through the other uses of a report.
 
 ## Tests

@@ -10,7 +10,7 @@ Two things went by a clock that runs 60 frames into a freeze. The leaver dated i
 before the quit, so those called it heard, which closed its window.
 
 ## Fix
-A leaver dates its quit by how far the others report the race to be (`policy/ending.rs::leaves_at`). A seat that is out in the last frame must be heard after it: by marks from 140 frames on, or at once by its vote on that frame.
+A leaver dates its quit by how far the others report the race to be (`policy/player.rs::leaves_at`). A seat that is out in the last frame must be heard after it: by marks from 140 frames on, or at once by its vote on that frame.
 A process whose player left before that frame signs no such vote. So silence is the default, and a quit need reach nobody.
 
 A vote only brings the finish sooner, and has its holder call that seat heard. What is recorded follows from the roll alone, so a liar that shows its vote to only some splits nobody.

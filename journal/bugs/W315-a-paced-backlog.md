@@ -9,7 +9,7 @@ One of three heard only a liar, which kept 26 s of frames from it. Both were pau
 A seat was cleared once its inputs counted two intervals after the frame at which this peer had stood. Old frames did that as well as new ones.
 
 ## What was done
-While a peer is not racing, that frame moves on with its own for each seat that it doesn't hear itself (`policy/ending.rs::known_only_by_old_frames`). Frames in which it races need cells that it signed afterwards, so they are new. Neither takes a clock.
+While a peer is not racing, that frame moves on with its own for each seat that it doesn't hear itself (`policy/giving_up.rs::known_only_by_old_frames`). Frames in which it races need cells that it signed afterwards, so they are new. Neither takes a clock.
 To date the standstill by the others' reports would be to ask the liar.
 
 ## What is left

@@ -9,7 +9,7 @@ No race has shown it. A new process among three took over the shorter of two rep
 It took the wait that more report than can be liars. With few reports, that is one of theirs.
 
 ## What was done
-It takes no less than the longest of the shortest `liars + 1`, one of which is honest (`policy/ending.rs::legacy`).
+It takes no less than the longest of the shortest `liars + 1`, one of which is honest (`policy/giving_up.rs::legacy`).
 
 ## Tests
 `liars_that_are_most_of_those_who_report_hide_no_wait_from_a_new_process`.

@@ -12,7 +12,7 @@ A window ran only on a quorum's marks, and one that doesn't run counts at the fi
 With `m` for a minority, the absent seat is one of the `m`, so at most `m − 1` racers lie. Its window now runs if all racers but `m − 1` miss it, and they are more than a minority of the roster (`protocol/roll.rs::needed_to_miss`). Replays of version 5 keep the old count.
 
 Among fewer no count will do, but a quitter is still there, and can say so itself. Only its marks don't count while it is out, and nobody vouched for a leaver. Now the racers do, once it has been out for two windows, or at the finish of a race with a bare quorum
-(`policy/leaving.rs::to_bring_back`). Liars can't keep it from being readmitted, and its first input then dates its leave from its suspension.
+(`policy/player.rs::to_bring_back`). Liars can't keep it from being readmitted, and its first input then dates its leave from its suspension.
 
 | when to vouch for a leaver | why not, or why |
 |---|---|

@@ -9,7 +9,7 @@ Two of five sent one seat join requests with other settings. It gave up within a
 A peer gave up at once if those who differed left no quorum. Among five or seven, a minority does.
 
 ## Fix
-It gives up at once only if more differ than can be liars (`policy/obstacles.rs::hopeless_settings`).
+It gives up at once only if more differ than can be liars (`policy/settings.rs::hopeless_settings`).
 
 ## Tests
 The W6 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after.

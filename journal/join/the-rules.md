@@ -45,6 +45,12 @@ A full queue loses the pieces between them, so the more was sent, the faster the
 
 So at 500 and 1,000 kbit/s a big state still comes later than in version 6. At 500 the others stall less for it, 0.25% against 0.89. That was not traced.
 
+## Layers in `policy`
+
+Most of its modules were one cycle of imports, which is how a clause in one could undo a fix in another. Nearly all of that came from `ending.rs`, which had three jobs: the ending, which needs everything, and two questions that everything needs.
+Those are now `player.rs` and `giving_up.rs`. With `settings.rs`, `joining.rs` and `announcing.rs` there is no cycle, and `structure.rs` holds the order. Functions were only moved, and 48 seeded races with hangs, restarts and quits left the same 807 files, byte for byte.
+Every rule can still read every component through `Facts`. Only `Absentees` and `Company` have inputs of their own.
+
 ## Tests that had lost sight of their bugs
 
 Two tests that are expected to fail passed, and neither bug was mended. That of D324 kept one datagram for each moment, and a probe now follows in the same one. The stall that shows W19 had moved out of its range, which is now wider.

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use super::leaving::is_deserted;
-use super::{Facts, obstacles};
+use super::{Facts, leaving, obstacles};
 use crate::{Abandonment, Account, Ending, Frame};
 
 /// The record that is due: when the race ends for want of a quorum, or as soon as its player has left
@@ -19,7 +18,9 @@ pub fn due(facts: &Facts, ending: Option<&Ending>) -> Option<Abandonment> {
         {
             true
         }
-        Some(Ending::Left) if is_deserted(facts) && !facts.lineup().last_places().is_empty() => {
+        Some(Ending::Left)
+            if leaving::is_deserted(facts) && !facts.lineup().last_places().is_empty() =>
+        {
             true
         }
         Some(Ending::NoQuorum(_)) => true,

@@ -1,6 +1,6 @@
 //! When this peer countersigns, and what it knows of the [`Absentees`] at the finish.
 
-use super::{Facts, ending};
+use super::{Facts, giving_up, player};
 use crate::finish::absentees::{Absentees, awaited};
 use crate::protocol::checkpoint::{Checkpoint, Countersign};
 use crate::{PerSeat, Seats};
@@ -14,7 +14,7 @@ pub fn due(facts: &Facts) -> Option<Countersign> {
     let roll = facts.history().at(frame).filter(|_| !facts.recovery.has_lost_state());
     let is_due = roll.is_none_or(|it| it.forfeits_from(facts.me).is_some())
         && !facts.checkpoints.countersigners(frame).contains(facts.me)
-        && !ending::reports_leaving(facts)
+        && !player::reports_leaving(facts)
         && facts.finish.ending().is_none();
     is_due.then_some(Countersign { frame, state })
 }
@@ -41,7 +41,7 @@ pub fn absentees<'a>(facts: &Facts<'a>) -> Option<Absentees<'a>> {
         crossed: facts.simulation.crossed(),
         members: facts.lineup().members(),
         countersigners: facts.checkpoints.countersigners(last.frame()),
-        excused: absent.filter(|seat| ending::is_excused(facts, seat)),
+        excused: absent.filter(|seat| giving_up::is_excused(facts, seat)),
         certified_for: facts.finish.certified_for(),
         missed_for: PerSeat::from_fn(|seat| facts.attendance.witness().missed_for(seat)),
     })
