@@ -977,7 +977,7 @@ async def a_stun_server_is_found_once_its_name_can_be_looked_up():
     with socket.socket(type=socket.SOCK_DGRAM) as stun:
         stun.bind(("127.0.0.1", 3478))
         os.environ["SKIDLINE_LOG"] = "warn"
-        await host("--ice=stun:stun.test:3478").says("no IPv4 address was found")
+        await host("--ice=stun:stun.test:3478").says("stun.test:3478: its name was not found")
         hosts.write_text("127.0.0.1 stun.test\n")
         await until("it asks that server", lambda: select.select([stun], [], [], 0)[0])
 
