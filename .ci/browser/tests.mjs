@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nativeGuests, nextEvening, oldTabs, secondLobby, seenAgain } from "./afterwards.mjs";
 import { setClocks, sleepers } from "./clocks.mjs";
 import { figures } from "./figures.mjs";
-import { hiddenAddress } from "./hiding.mjs";
+import { hiddenAddress, hiddenSwap } from "./hiding.mjs";
 import { gapStays, lateProof, rivalsGone, stuckDatabase, stuckRejoin, tabsAlone, thumb } from "./keeping.mjs";
 import { links } from "./links.mjs";
 import { company, fitted, party, regulars } from "./party.mjs";
@@ -160,6 +160,7 @@ const tests = {
   },
 
   hidden_address: hiddenAddress,
+  hidden_swap: hiddenSwap,
 
   async watching() {
     await replays(await spectators());

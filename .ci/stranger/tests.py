@@ -15,18 +15,31 @@ import socket
 import subprocess
 import sys
 import time
+from collections.abc import Awaitable, Callable
 
 from blake3 import blake3
 from visitor import ANSWER, CALLING, FILLING, GATHERING, OFFER, START, Guest, Host, Spectator, Visitor, offer, sized, stun_check
 from world import FOLLOW, LINK, OUT, SKIDLINE, TICKET, Program, host, network, player, processes, serve, until
 
+Test = Callable[[], Awaitable[None]]
 LONG_UFRAG = "x" * 200
 SPARE = "http://127.0.0.1:3342"
 TESTS = {}
+SECONDS: dict[str, int] = {}
 
 
 def test(function):
     TESTS[function.__name__] = function
+
+
+def takes(seconds: int) -> Callable[[Test], Test]:
+    """About how long a slow test takes, so that the longest are begun first."""
+
+    def note(function: Test) -> Test:
+        SECONDS[function.__name__] = seconds
+        return function
+
+    return note
 
 
 def known_issue(function):
@@ -57,6 +70,7 @@ def kill_relay():
 
 
 @test
+@takes(40)
 async def a_rivals_offer_costs_no_seat():
     hosting = host("--players=3", "--seconds=25")
     link = await hosting.says(LINK)
@@ -82,6 +96,7 @@ async def a_rivals_offer_costs_no_seat():
 
 
 @test
+@takes(30)
 async def a_spectators_answer_costs_no_feed():
     hosting = host("--feed", "--players=1", "--seconds=25")
     follow = await hosting.says(FOLLOW)
@@ -336,6 +351,7 @@ async def make_far(port, delay):
 
 
 @known_issue
+@takes(20)
 async def a_player_far_from_its_relay_outlasts_an_outage():
     await make_far(3340, 0.15)
     hosting, _ = await race_behind_a_relay("setpriv", "--regid=54", "--clear-groups")
@@ -469,6 +485,7 @@ async def a_guest_outwaits_a_host_that_is_away_for_longer_than_a_handshake():
 
 
 @test
+@takes(45)
 async def a_guest_that_crashed_long_ago_is_not_kept_in_a_race_that_is_over():
     hosting = player("host", "host", "--no-relay", "--no-link", "--players=4", "--seconds=6", "--races=2")
     ticket = await hosting.says(TICKET)
@@ -568,6 +585,7 @@ async def a_guest_waits_for_its_last_process_to_die():
 
 
 @test
+@takes(20)
 async def a_launch_with_a_copy_of_the_folder_gives_way_to_the_guest_that_races():
     ticket, guest = await a_racing_guest("--seconds=15")
     await guest.says("Racing")
@@ -697,16 +715,19 @@ async def a_saved_result_is_shown_though_it_is_slow_to_read():
 
 
 @test
+@takes(35)
 async def a_saved_result_that_comes_late_ends_the_rejoin():
     await read_a_result_slowly(30)
 
 
 @known_issue
+@takes(40)
 async def a_saved_result_is_shown_however_slow_it_is_to_read():
     assert await read_a_result_slowly(30) == "Result verified", "known issue D49"
 
 
 @test
+@takes(20)
 async def a_guest_whose_folder_cannot_be_listed_enters_no_race_that_it_has_left():
     ticket, guest = await a_racing_guest("--seconds=15", "--races=2")
     await guest.says("Racing")
@@ -718,6 +739,7 @@ async def a_guest_whose_folder_cannot_be_listed_enters_no_race_that_it_has_left(
 
 
 @test
+@takes(50)
 async def a_feed_that_restarts_with_the_result_gives_it_to_its_spectators():
     flags = ["--no-relay", "--server", await serve(), "--players=2", "--seconds=12"]
     ticket = await player("host", "host", *flags).says(TICKET)
@@ -734,6 +756,7 @@ async def a_feed_that_restarts_with_the_result_gives_it_to_its_spectators():
 
 
 @test
+@takes(30)
 async def a_spectator_that_is_paused_while_the_introducer_is_silent_is_fed_again():
     flags = ["--no-relay", "--server", await serve(), "--feed", "--players=1", "--seconds=25"]
     follow = await player("host", "host", *flags).says(FOLLOW)
@@ -767,6 +790,7 @@ async def a_host_starts_no_processes_on_a_guests_machine_by_a_link():
 
 
 @test
+@takes(30)
 async def a_bot_starts_no_bots_and_does_not_wait_for_ever():
     hosting = await Host(await serve()).enter()
     bot = player("bot", "join", hosting.link, "--bot")
@@ -1016,6 +1040,7 @@ async def a_far_guest_by_the_link_keeps_its_seat_if_it_is_back_at_the_last_momen
 
 
 @test
+@takes(45)
 async def a_seat_stays_for_a_rival_whose_line_takes_long_over_the_replay():
     hosting = host("--players=2", "--seconds=3")
     rival = await Guest(await hosting.says(LINK)).enter()
@@ -1096,6 +1121,7 @@ async def a_sound_races_own_trace_passes_the_check():
 
 
 @test
+@takes(20)
 async def a_spectator_shows_a_result_that_it_cannot_save_and_fails_if_it_has_none():
     follow = await host("--feed", "--players=1", "--seconds=15").says(FOLLOW)
     unsaved = Program("unsaved", SKIDLINE, "watch", follow, "--headless", "--result", OUT / "nowhere/result.json")
@@ -1108,6 +1134,7 @@ async def a_spectator_shows_a_result_that_it_cannot_save_and_fails_if_it_has_non
 
 
 @test
+@takes(30)
 async def a_spectator_whose_disk_is_stuck_shows_the_result_and_ends():
     follow = await host("--feed", "--players=1", "--seconds=15").says(FOLLOW)
     os.mkfifo(OUT / "result.json")
@@ -1202,6 +1229,7 @@ async def a_result_is_printed_while_the_racers_stay_for_a_stuck_disk():
 
 
 @test
+@takes(20)
 async def a_spectator_follows_two_racers():
     hosting = host("--feed", "--players=2", "--seconds=15")
     guest = player("guest", "join", await hosting.says(TICKET), "--feed")
@@ -1213,4 +1241,4 @@ if sys.argv[1:]:
     network()
     asyncio.run(TESTS[sys.argv[1]]())
 else:
-    print(*TESTS)
+    print(*sorted(TESTS, key=lambda name: -SECONDS.get(name, 0)))
