@@ -205,24 +205,25 @@ impl Racer {
                 (self.locker.is_over, self.locker.result) =
                     (true, ending.result().map(RaceResult::to_json));
                 self.locker.has_left = player.has_left();
-                if let Stage::Over(verdict) = &mut self.scene.stage {
-                    if matches!(
-                        ending,
-                        Ending::NoQuorum(Obstacle::NotAdmitted | Obstacle::Absent(_))
-                    ) {
-                        verdict.summary += ". The race may have ended without you";
-                    }
-                    if matches!(ending, Ending::NoQuorum(_)) && self.scene.race.frame() <= Frame(0)
-                    {
-                        verdict.summary += NO_LINK;
-                    }
-                    self.locker.summary = Some(verdict.summary.clone());
-                }
                 let statement = ending.result().and_then(|it| it.verify(player.roster()).ok());
                 self.end = statement.and_then(|it| match it.outcome {
                     Outcome::Finished { frame, ranking, .. } => Some((frame, ranking, it.removed)),
                     Outcome::Void { .. } => None,
                 });
+            }
+            // An unranked finish is shown long after the ending.
+            if let (Some(ending), Stage::Over(verdict), None) =
+                (player.ending(), &mut self.scene.stage, &self.locker.summary)
+            {
+                if matches!(ending, Ending::NoQuorum(Obstacle::NotAdmitted | Obstacle::Absent(_)))
+                    && !player.is_unranked()
+                {
+                    verdict.summary += ". The race may have ended without you";
+                }
+                if matches!(ending, Ending::NoQuorum(_)) && self.scene.race.frame() <= Frame(0) {
+                    verdict.summary += NO_LINK;
+                }
+                self.locker.summary = Some(verdict.summary.clone());
             }
             if let Some((last, ranking, removed)) = &self.end {
                 // An earlier frame may rest on guesses.
