@@ -32,3 +32,13 @@ fn a_race_comes_back_from_its_folder() {
     let problem = Record::read(&folder).unwrap_err().to_string();
     assert!(problem.contains("seat-2.jsonl: line 1: ") && !problem.contains('\n'), "{problem}");
 }
+
+#[cfg(unix)]
+#[test]
+fn a_players_folder_that_cannot_be_read_is_not_passed_over() {
+    let run = tempfile::tempdir().unwrap();
+    let player = run.path().join("player");
+    std::os::unix::fs::symlink(&player, &player).unwrap();
+    let error = players::data_folders(run.path()).unwrap_err().to_string();
+    assert!(error.contains("player/race.json"), "{error}");
+}
