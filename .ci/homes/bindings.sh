@@ -1,6 +1,6 @@
 # The worlds of .ci/nat for games in C and C#. Player N is `pN`, on `pcN`, in C if N is odd.
 
-worlds+=([party_in_c]=40)
+worlds+=([party_in_c]=30)
 programs+=(cup)
 
 # Against the library that is beside `$skidline`.

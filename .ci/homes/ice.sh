@@ -1,8 +1,8 @@
 # The worlds of .ci/nat for races over ICE: a party's, and a link's. Player N is `pN`, on `pcN`.
 
-worlds+=([party_of_eight]=35 [ice_cones]=30 [ice_symmetric]=40 [ice_lossy]=30 [ice_again]=40 [ice_outage]=35 [ice_forgotten]=35
-    [new_address]=40 [other_interface]=35 [relays_die]=45 [ice_throttled]=15 [expired_login]=20 [ipv6_alone]=30 [no_udp]=35 [ice_hidden]=25
-    [hidden_by_link]=25)
+worlds+=([party_of_eight]=40 [ice_cones]=30 [ice_symmetric]=40 [ice_lossy]=35 [ice_again]=35 [ice_outage]=35 [ice_forgotten]=35
+    [new_address]=40 [other_interface]=35 [relays_die]=45 [ice_throttled]=25 [expired_login]=25 [ipv6_alone]=30 [no_udp]=35 [ice_hidden]=25
+    [hidden_by_link]=30 [many_networks]=15)
 
 # homes KIND...: the relays, and a seat and a home for each kind of router.
 homes() {
@@ -168,6 +168,22 @@ other_interface() {
     inside pc1 ip link set wifi up
     inside pc1 ip address add 192.168.4.2/24 dev wifi
     inside pc1 ip route add default via 192.168.4.1
+    all_agree
+}
+
+# Each computer has ten more networks of each version of IP, as containers make. The relays are offered all the same.
+many_networks() {
+    party 8 symmetric symmetric symmetric
+    for n in $seats; do
+        for at in {17..26}; do
+            inside pc$n ip -batch - <<<"link add bridge$at up type bridge
+                link add near$at master bridge$at up type veth peer name far$at
+                link set far$at up
+                address add 172.$at.$n.1/24 dev bridge$at
+                address add fd00:$at:$n::1/64 dev bridge$at nodad"
+        done
+    done
+    all_race
     all_agree
 }
 

@@ -1,7 +1,7 @@
 # The worlds of .ci/nat for a ticket's race, over iroh.
 
-worlds+=([cones]=30 [symmetric]=40 [lossy]=35 [lossy_direct]=35 [spoiled_punch]=30 [unseen]=25 [moved]=35 [host_moved]=25 [offline]=20
-    [unread]=15 [again]=40 [hidden]=20 [outage]=35 [forgotten]=35 [throttled]=15 [no_path]=20 [deserted]=80)
+worlds+=([cones]=30 [symmetric]=35 [lossy]=35 [lossy_direct]=30 [spoiled_punch]=30 [unseen]=25 [moved]=35 [host_moved]=75 [offline]=15
+    [unread]=10 [again]=40 [hidden]=20 [outage]=35 [forgotten]=35 [throttled]=5 [no_path]=30 [deserted]=70)
 
 # Holes are punched between two ordinary routers. When that path dies the relay takes over.
 cones() {
