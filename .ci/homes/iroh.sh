@@ -250,7 +250,10 @@ host_moved() {
     for name in b c d e; do says $name "Racing: 7 links"; done
     inside pc1 ip -batch - <<<$'address flush dev eth\naddress add 192.168.1.9/24 dev eth'
     for name in ann b c d e; do says $name "Result verified"; done
-    agree 8 "" pc1 pc2
+    has_no_player() { [ -z "$(ip netns pids "$prefix-$world-$1" | xargs -I@ grep -sLzx serve /proc/@/cmdline)" ]; }
+    for computer in pc1 pc2; do until_true "the players on $computer have ended" has_no_player $computer; done
+    # The server takes up to 60 s to give up the sockets at its old address, and ends 15 s later. The race was 15 of those.
+    patience=65 agree 8 "" pc1 pc2
 }
 
 # Two guests of a LAN reach the host but not each other. Both are told, and the others pass on what they send.
