@@ -239,3 +239,6 @@ impl Pair {
         self.answered.is_some_and(|at| now - at < SILENCE.1) && !self.is_late(now)
     }
 }
+
+#[cfg(test)]
+mod tests;
