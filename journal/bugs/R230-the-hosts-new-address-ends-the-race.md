@@ -11,12 +11,12 @@ We took a card's addresses to stay good for the seats of one machine, and the in
 ## Fix
 - A seat that had one of this node's own addresses is also dialled on loopback (`crates/iroh/src/mesh.rs`).
 - A native WebRTC endpoint looks for new addresses twice a second, and gives them to the connections that it has. If the path in use stays silent while another answers, its addresses are given up, so ICE moves within seconds and not after 75
-  (`crates/webrtc/src/native/path.rs`). That takes no introducer.
+  (once `path.rs`, and [now](../join/transports.md) `crates/webrtc/src/native/paths.rs`). That takes no introducer.
 
 The link still names the old address. So a guest by the link who reloads or restarts after the move can't come back, as with any introducer that is gone. No browser was tried as the guest.
 
 ## Tests
-`host_moved` in `.ci/nat`, which has both parts, and those of `native/path/tests.rs`.
+`host_moved` in `.ci/nat`, which has both parts, and those of `native/paths/tests.rs`.
 
 ## Cost
 A list of the machine's addresses twice a second.
