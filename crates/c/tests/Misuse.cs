@@ -257,7 +257,7 @@ static class Misuse
     {
         var leaving = new Counter();
         var leaver = InADuel(leaving, "-5" + inBackground, out var stayer);
-        leaving.Count = frame => throw new IOException();
+        leaving.Count = frame => { throw new IOException(); };
         if (inBackground) leaver.DisposeInBackground();
         var thread = new Thread(() => Throws<IOException>(leaver.Dispose));
         thread.Start();
@@ -270,7 +270,7 @@ static class Misuse
     {
         var leaving = new Counter { IsFree = true };
         var leaver = InADuel(leaving, "-10", out var stayer);
-        leaving.Count = frame => throw new IOException();
+        leaving.Count = frame => { throw new IOException(); };
         for (leaver.Dispose(); !Leavers.AreDone; Thread.Sleep(8)) stayer.Refresh(0);
         Throws<IOException>(Leavers.Wait);
         Leavers.Wait();
