@@ -54,9 +54,11 @@ It reads the datagrams of version 7, and the saved races of 6 and 7. `--saved` j
 Of the two rules for a busy machine it keeps the release's ([C900](../bugs/C900-the-audit-blamed-a-busy-machine-on-the-library.md)), which covers holds of the proxy too.
 
 **Wrong places.** 600 races with faults round the finish were simulated with `054b4d11`. `the_absent_keep_no_place` flags all 67 that were ranked wrongly, and none of the other 533. It goes by the faults, and not by what any peer says.
+It then came to ask the roll who is awaited. That form flags the 67 again, and none of a sample of 113 others. With version 7 the same 67 scenarios all remove the seat, and nothing is flagged.
 Behind the proxy, `places_are_countersigned` also demands the signature on the wire before the finish is ruled.
 
 Three older checks flagged 229 of those 533, since no deck hangs a game and they had never met one. A hung game now counts as unheard, may end as having left, and is no part of a quorum that stays.
+One of the sample is still flagged, rightly: among four, a hung game and a restart at the finish cost the release its result. Version 7 has one there on six seeds of six.
 
 **The flag that was left.** [One race of 34](../promises-after-the-last-mends.md#the-flag) was flagged when six of eight were paused together, and the other two took a longer delay.
 The protocol lets one juror of six or more be a liar, so late answers from all but one are put down to the seat's own line. The promise says "unless nearly all others fail at once". The check excused it only if *all* others had some fault, at any time.
