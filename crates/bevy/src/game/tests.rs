@@ -4,7 +4,7 @@ use bevy_ecs::entity_disabling::Disabled;
 use super::*;
 use crate::{RollbackApp, RollbackFrame, RollbackId, RollbackSchedule, RollbackStartup};
 
-#[derive(Message, Clone, Debug, PartialEq)]
+#[derive(Message, Clone, Debug, PartialEq, Hash)]
 struct Bang(i32);
 
 #[test]
@@ -73,14 +73,14 @@ fn whistle(mut world: bevy_ecs::world::DeferredWorld, _: bevy_ecs::lifecycle::Ho
 }
 
 #[test]
-fn a_rollback_or_a_new_race_sets_off_no_observer_and_sends_no_message() {
+fn a_rollback_or_a_new_race_sets_off_no_observer_and_sends_no_message_or_effect() {
     let throw = |mut commands: Commands, balls: Query<Entity, With<Ball>>| {
         balls.iter().for_each(|it| commands.entity(it).despawn());
         commands.spawn(Ball);
     };
     let pay = |_: On<Remove, Ball>, mut commands: Commands| _ = commands.spawn(Coin);
     let mut app = App::new();
-    app.rollback_component::<Ball>().rollback_component::<Coin>().rollback_message::<Bang>();
+    app.rollback_component::<Ball>().rollback_component::<Coin>().rollback_effect::<Bang>();
     app.rollback_observer(|_: On<Add, Ball>, mut out: MessageWriter<Bang>| _ = out.write(Bang(1)));
     app.add_systems(RollbackStartup, move |mut commands: Commands| _ = commands.add_observer(pay));
     app.add_systems(RollbackSchedule, throw);
@@ -90,6 +90,7 @@ fn a_rollback_or_a_new_race_sets_off_no_observer_and_sends_no_message() {
         for frame in (0..3).map(Frame) {
             game.step(&mut state.clone(), frame, &[None; 2]);
             game.step(&mut state, frame, &[None; 2]);
+            assert_eq!(state.effects.len(), 2);
             game.settled(frame, &[None; 2], &state);
         }
         game.take_news().into_iter().for_each(|news| news.announce(app.world_mut()));
