@@ -2,7 +2,7 @@
 
 worlds+=([party_of_eight]=40 [ice_cones]=30 [ice_symmetric]=40 [ice_lossy]=35 [ice_again]=35 [ice_outage]=35 [ice_forgotten]=35
     [new_address]=40 [other_interface]=35 [relays_die]=45 [ice_throttled]=25 [expired_login]=25 [ipv6_alone]=30 [no_udp]=35 [ice_hidden]=25
-    [hidden_by_link]=30 [many_networks]=15)
+    [hidden_by_link]=30 [many_networks]=25)
 
 # homes KIND...: the relays, and a seat and a home for each kind of router.
 homes() {
@@ -171,22 +171,6 @@ other_interface() {
     all_agree
 }
 
-# Each computer has ten more networks of each version of IP, as containers make. The relays are offered all the same.
-many_networks() {
-    party 8 symmetric symmetric symmetric
-    for n in $seats; do
-        for at in {17..26}; do
-            inside pc$n ip -batch - <<<"link add bridge$at up type bridge
-                link add near$at master bridge$at up type veth peer name far$at
-                link set far$at up
-                address add 172.$at.$n.1/24 dev bridge$at
-                address add fd00:$at:$n::1/64 dev bridge$at nodad"
-        done
-    done
-    all_race
-    all_agree
-}
-
 # Every link is relayed. Each relay in turn is dead for longer than a seat is kept.
 relays_die() {
     party 36 symmetric symmetric symmetric
@@ -287,7 +271,10 @@ ice_hidden() {
 
 # link_race KIND FLAG...: three homes, a host in the first, and a `skidline serve` with these flags.
 link_race() {
-    for n in 1 2 3; do home $n "$1"; done
+    for n in 1 2 3; do
+        home $n "$1"
+        for at in ${bridges:-}; do bridge $n $at; done
+    done
     inside net "$skidline" serve --listen $RELAY_IP:8080 "${@:2}" >"$dir/serve.log" 2>&1 &
     says serve 8080
     host pc1 p1 --players 3 --seconds 14 --no-relay --server "http://$RELAY_IP:8080"
@@ -333,5 +320,14 @@ expired_login() {
     says p2 "^warning: .*198.51.100.2:3478: .*(login|password)"
     says p2 "Racing: 7 links by WebRTC"
     if inside turn2 ss -Huan 'sport >= 49152' | grep .; then return 1; fi
+    agree 8 "" pc1 pc2 pc3
+}
+
+# Each computer has ten more networks, as containers make. Pairs of their addresses must not crowd out those of the relays.
+many_networks() {
+    internet_with_turn
+    bridges=$(seq 17 26) link_race symmetric --turn=turn:198.51.100.{2,3}:3478 --turn-secret "$dir/secret"
+    for n in 2 3; do join pc$n p$n; done
+    for n in 2 3; do says p$n "Racing: 7 links by WebRTC"; done
     agree 8 "" pc1 pc2 pc3
 }

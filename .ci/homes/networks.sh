@@ -91,6 +91,15 @@ table ip home {
 EOF
 }
 
+# bridge N NUMBER: one more network on that home's computer, with both versions of IP, which leads nowhere.
+bridge() {
+    inside "pc$1" ip -batch - <<<"link add bridge$2 up type bridge
+        link add near$2 master bridge$2 up type veth peer name far$2
+        link set far$2 up
+        address add 172.$2.$1.1/24 dev bridge$2
+        address add fd00:$2:$1::1/64 dev bridge$2 nodad"
+}
+
 # A computer that has only IPv6, behind a firewall that lets in only answers.
 home_on_ipv6() {
     machine "pc$1"
