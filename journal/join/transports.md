@@ -43,3 +43,7 @@ From a queue of 17, the 34 worlds took 119 s while other work held the machine's
 | in thirties | 0 of 5 | 351 to 369 |
 
 A draw decides only whether a fault is found, and `odd_peer` has the known ones by script. Sound code fails only if fewer than 200 open. Those runs were fifteen at once on a busy machine, and one takes about 10 s of CPU in 22 s, so the step needs no machine of its own.
+
+## What failed
+
+`many_networks` was first a party, and passed with eight addresses of each version too. A key with no seat has only four of its own addresses tried, and a party's links open before any race. By a link it fails with eight, and passes with three.
