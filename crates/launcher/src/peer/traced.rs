@@ -50,7 +50,7 @@ impl TraceFile {
         TraceFile::start(if cfg!(windows) { "NUL" } else { "/dev/null" }.as_ref(), None)
     }
 
-    /// As [`start`](Self::start), for a process whose launcher will [salvage](crate::tail::salvage) its tail.
+    /// As [`start`](Self::start), for a process whose launcher will salvage its tail.
     pub fn start_with_tail(path: &Path) -> io::Result<TraceFile> {
         let length = open_if_a_trace(path)?.metadata()?.len();
         let spool = spool_to(path);
