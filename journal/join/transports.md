@@ -23,7 +23,7 @@ A party's `OverWebRtc` did not pass `follow` on, so its races took a second to l
 
 ## The worlds behind routers
 
-Fourteen worlds over ICE were races of a league, and tested nothing of it. They now race as a party, with the same faults and times, by `tools/transports/src/bin/partygoer.rs`.
+Thirteen worlds over ICE were races of a league, and tested nothing of it. They now race as a party, with the same faults and times, by `tools/transports/src/bin/partygoer.rs`.
 A link's race would not have done: its host can't hide, and its guests can't be given a relay's certificate.
 
 From a queue of 17, the 34 worlds took 119 s while other work held the machine's load at about 150, and all passed. The longest are `host_moved` and `deserted`, at about 70 s, and both sleep for most of that.
