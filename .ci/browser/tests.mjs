@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nativeGuests, nextEvening, oldTabs, secondLobby, seenAgain } from "./afterwards.mjs";
 import { setClocks, sleepers } from "./clocks.mjs";
+import { ends } from "./ends.mjs";
 import { figures } from "./figures.mjs";
 import { hiddenAddress, hiddenSwap } from "./hiding.mjs";
 import { gapStays, lateProof, rivalsGone, stuckDatabase, stuckRejoin, tabsAlone, thumb } from "./keeping.mjs";
@@ -615,6 +616,7 @@ const tests = {
   lobby,
   upright,
   ...links,
+  ...ends,
   missed_result: missedResult,
   hidden_finish: hiddenFinish,
   last_screen: lastScreen,

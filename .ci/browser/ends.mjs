@@ -1,0 +1,36 @@
+// Whatever has happened to a player, the page says so and has a way on.
+
+import assert from "node:assert/strict";
+
+import { PHONE, SMALL, Tab, chromium, native, serve, until } from "./world.mjs";
+
+const open = (...names) => Promise.all(names.map(async (name) => Tab.open(name, await chromium(), SMALL)));
+const says = (tab, selector, words) => until(`${tab.name} says ${words}`, async () => words.test(await tab.text(selector)));
+const again = async (tab) => (await tab.page.waitForSelector("#again:enabled", { visible: true, timeout: 90_000 })).click();
+
+/** The first tab hosts the rest, and so many native guests. Gives the link, once they race. */
+async function race([host, ...guests], seconds, natives = 0) {
+  await host.enter(`${await serve()}/#players=${1 + guests.length + natives}&seconds=${seconds}&bot`);
+  const link = await host.link();
+  await Promise.all(guests.map((tab) => tab.enter(`${link}&bot`)));
+  for (let at = 0; at < natives; at++) native(`Native${at}`, ["join", link]);
+  await Promise.all([host, ...guests].map((tab) => tab.shows(1)));
+  return link;
+}
+
+export const ends = {};
+
+/** A host closes its tab on the result. Its guest is offered to host, and is in the next race once the host has opened its link again. */
+ends.host_returns = async () => {
+  const [host, guest] = await open("Host", "Guest");
+  const link = await race([host, guest], 3);
+  await host.page.waitForSelector("#again:enabled", { visible: true, timeout: 90_000 });
+  await host.page.close();
+  await again(guest);
+  await says(guest, "#ways", /^Host a race$/);
+  const back = await Tab.open("Back", host.browser, SMALL);
+  await back.page.goto(link);
+  assert.equal(await until("it has found its place", async () => (await back.state()).phase?.match(/name|over/)?.[0]), "over");
+  await again(back);
+  await Promise.all([back, guest].map((tab) => tab.shows(1)));
+};
