@@ -34,3 +34,23 @@ ends.host_returns = async () => {
   await again(back);
   await Promise.all([back, guest].map((tab) => tab.shows(1)));
 };
+
+/** The chat on the result works after a guest's reload in the race, after the host's, and after a reload on the result. */
+ends.chat_after_reloads = async () => {
+  const tabs = await open("Ann", "Bob", "Cy");
+  const [ann, bob, cy] = tabs;
+  await race(tabs, 20, 2);
+  for (const tab of [bob, ann]) {
+    await tab.page.reload();
+    await tab.shows(Number((await cy.state()).frame) + 180);
+  }
+  async function say(speaker, text) {
+    for (const tab of tabs.filter((it) => it !== speaker)) await says(speaker, "#listeners", new RegExp(`${tab.name} \\d+ ms`));
+    await speaker.page.type("#line", `${text}\n`);
+    for (const tab of tabs) await says(tab, "#lines", new RegExp(`<${speaker.name}> ${text}$`));
+  }
+  for (const tab of tabs) await tab.reaches("over");
+  for (const tab of tabs) await say(tab, "well raced");
+  await cy.page.reload();
+  await say(cy, "still here");
+};

@@ -69,7 +69,7 @@ pub struct Racer {
     locker: Locker,
     key: SecretKey,
     endpoint: Option<Endpoint>,
-    /// From the first lobby that this page is let into.
+    /// From the first lobby that this page is let into, or the first result that it shows.
     company: Option<Company>,
     /// A host's, even in the race: a guest may have missed the card.
     room: Option<Room>,

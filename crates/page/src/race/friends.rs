@@ -84,7 +84,11 @@ impl Racer {
 
     fn mind_the_company(&mut self, link: &Link) -> Result<(), JsError> {
         self.hang_up();
-        let is_in = matches!(&self.phase, Phase::Lobby { notice: Some(it), .. } if it.is_welcome());
+        let is_in = match &self.phase {
+            Phase::Lobby { notice, .. } => notice.as_ref().is_some_and(Notice::is_welcome),
+            // An earlier page was let in.
+            Phase::Racing(..) | Phase::Over => self.locker.is_over && self.endpoint.is_some(),
+        };
         if is_in && self.company.is_none() {
             let networks =
                 Networks { by_ticket: None, by_link: Some(Networks::over(&self.endpoint()?)) };
