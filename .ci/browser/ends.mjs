@@ -54,3 +54,22 @@ ends.chat_after_reloads = async () => {
   await cy.page.reload();
   await say(cy, "still here");
 };
+
+/** A friend on its result is told that a lobby is open. If the race starts without it, it waits and is in the one after. */
+ends.left_behind = async () => {
+  const [host, friend] = await open("Host", "Friend");
+  await host.enter(`${await serve()}/#players=3&seconds=6&bot`);
+  await friend.enter(`${await host.link()}&bot`);
+  const keen = native("Keen", ["join", await host.link(), "--races=3"]);
+  await friend.reaches("over");
+  assert.equal(await friend.text("#opened"), "");
+  await again(host);
+  await says(friend, "#opened", /has opened the lobby/);
+  await (await host.page.waitForSelector("#start:enabled")).click();
+  await host.shows(1);
+  await again(friend);
+  await says(friend, "#text", /^Result verified.*started without you/);
+  await again(host);
+  await friend.shows(1);
+  await keen.says(/of 3[^]*of 2[^]*of 3/);
+};

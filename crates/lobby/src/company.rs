@@ -53,6 +53,8 @@ pub struct Company {
     host: PublicKey,
     networks: Networks,
     now: Time,
+    /// What it tells the others: the least input delay that it asks for, and for a host whether its lobby is open.
+    choice: (u8, bool),
     unread: VecDeque<String>,
     /// Who has lately said a line, and when.
     speakers: VecDeque<(Place, Time)>,
@@ -82,12 +84,26 @@ impl Company {
         // Only then does it tell its round trips.
         core.set_ready(true);
         let (unread, speakers) = Default::default();
-        Ok(Company { core, me, host, networks, now, unread, speakers })
+        Ok(Company { core, me, host, networks, now, choice: (0, false), unread, speakers })
     }
 
     /// Asks that no race of this player's be fitted with a shorter input delay.
     pub fn ask_for_delay(&mut self, frames: u8) {
-        self.core.choose(&[frames]).expect("a byte is short enough");
+        self.choose((frames, self.choice.1));
+    }
+
+    pub(crate) fn tell_if_open(&mut self, is_open: bool) {
+        self.choose((self.choice.0, is_open));
+    }
+
+    fn choose(&mut self, choice: (u8, bool)) {
+        self.choice = choice;
+        self.core.choose(&[choice.0, choice.1.into()]).expect("two bytes are short enough");
+    }
+
+    /// Whether the host says that it gathers for a race. To ask its room would take a seat there.
+    pub fn is_lobby_open(&self) -> bool {
+        self.core.members().iter().any(|it| it.key == self.host && it.choice.get(1) == Some(&1))
     }
 
     /// Call it some times a second between races. The host gives the `people` whom it has let in.

@@ -55,6 +55,8 @@ struct Status {
     is_overdue: bool,
     /// The host, or the server, is not there.
     is_unanswered: bool,
+    /// The host gathers for the next race.
+    is_lobby_open: bool,
     /// The race may have a result that only the rivals can give this tab.
     lacks_result: bool,
     /// The STUN and TURN servers that it does without.
@@ -95,7 +97,8 @@ pub struct Racer {
 }
 
 enum Phase {
-    Lobby { lot: Lot, visit: Option<Box<Visit>>, notice: Option<Notice> },
+    /// While there is `news` of why it has to wait, a player who has raced is shown that with its last race.
+    Lobby { lot: Lot, visit: Option<Box<Visit>>, notice: Option<Notice>, news: Option<String> },
     Racing(Box<Player<Watched>>, Live),
     Over,
 }
@@ -402,6 +405,7 @@ impl Racer {
         status.watch_link = self.locker.feed.map(|_| self.follow().to_string());
         status.is_overdue =
             status.phase == "racing" && matches!(self.scene.stage, Stage::Overdue(_));
+        status.is_lobby_open = self.company.as_ref().is_some_and(Company::is_lobby_open);
         status.lacks_result = self.lacks_result();
         status.is_busy = matches!(self.phase, Phase::Racing(..));
         status.seat = Some(self.scene.seat).filter(|_| status.phase != "lobby");

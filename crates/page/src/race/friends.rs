@@ -7,7 +7,6 @@ use skidline_lobby::{
 };
 use skidline_sync::Life;
 use skidline_webrtc::{Endpoint, now};
-use skidline_window::Stage;
 use wasm_bindgen::JsError;
 
 use super::{Phase, Racer, Status};
@@ -45,7 +44,7 @@ impl Racer {
             room.advance(now(), start);
             own = Some(room.notice(&endpoint.key()));
         }
-        let Phase::Lobby { lot, visit, notice } = &mut self.phase else { return Ok(()) };
+        let Phase::Lobby { lot, visit, notice, news: shown } = &mut self.phase else { return Ok(()) };
         let since = self.unanswered.take().map_or(now(), |(_, since)| since);
         *notice = match visit.as_deref_mut().map_or(Ok(own), Visit::poll) {
             Ok(notice) => notice,
@@ -57,29 +56,29 @@ impl Racer {
                 return self.turn_back(format!("There is no next race, since {gone}"), gone);
             }
         };
-        match (notice.clone(), lot.clone()) {
-            (Some(Notice::Refused(it @ Refusal::Started)), _) => {
-                self.turn_back("The next race has started without you".into(), it)
-            }
-            (Some(Notice::Refused(it)), _) => {
-                self.turn_back(format!("You are not in the next race: {it}"), it)
-            }
-            (Some(Notice::Start(card)), lot) => {
+        let has_raced = self.locker.card.is_some();
+        let news = match (notice.clone(), self.unanswered) {
+            (Some(Notice::Start(card)), _) => {
                 let life = lot.life_for(&card);
                 self.redrawn = lot.warning();
-                self.race(card, life)
+                return self.race(card, life);
             }
-            _ => match (self.unanswered, &self.scene.stage) {
-                (Some((gone, _)), Stage::Lobby(_)) => {
-                    self.show_last_race(format!("There is no next race yet, since {gone}"))
-                }
-                (None, Stage::Over(_)) => {
-                    self.show_waiting();
-                    Ok(())
-                }
-                _ => Ok(()),
-            },
+            (Some(Notice::Refused(Refusal::Started)), _) if has_raced => Some(
+                "The next race has started without you. Stay, and you are in the one after".into(),
+            ),
+            (Some(Notice::Refused(it)), _) => {
+                return self.turn_back(format!("You are not in the next race: {it}"), it);
+            }
+            (_, gone) => gone.map(|(gone, _)| format!("There is no next race yet, since {gone}")),
+        };
+        if std::mem::replace(shown, news.clone()) == news {
+            return Ok(());
         }
+        match news {
+            Some(news) => self.show_last_race(news)?,
+            None => self.show_waiting(),
+        }
+        Ok(())
     }
 
     fn mind_the_company(&mut self, link: &Link) -> Result<(), JsError> {
@@ -174,7 +173,7 @@ impl Racer {
             }
             None => visit = Some(self.visit(link, &lot)?),
         }
-        self.wait_in(Phase::Lobby { lot, visit, notice: None });
+        self.wait_in(Phase::Lobby { lot, visit, notice: None, news: None });
         Ok(())
     }
 }
@@ -183,7 +182,7 @@ fn lobby_text(notice: &Option<Notice>, is_host: bool, is_introduced: bool) -> &'
     match notice {
         _ if !is_introduced => "Looking for the server that introduces the players…",
         Some(Notice::Gathering(_)) if is_host => {
-            "Send your friends the link, and start when they are in."
+            "Send your friends the link. The race starts when all are in, or when you say."
         }
         Some(Notice::Gathering(_)) => "The host starts the race. Keep this tab in view.",
         Some(Notice::Filling(_) | Notice::Calling(_)) => "The race is about to start…",

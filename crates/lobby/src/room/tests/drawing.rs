@@ -87,3 +87,14 @@ fn a_friend_who_comes_between_races_waits_and_the_next_race_waits_for_the_regula
     assert_eq!((knock(&mut room, 2, 0), room.advance(Time(0), false)), (None, false));
     assert_eq!((knock(&mut room, 1, 1), room.advance(Time(0), false)), (None, true));
 }
+
+#[test]
+fn one_who_waits_by_the_link_is_in_the_next_lobby_before_the_regulars_can_start_its_race() {
+    let mut room = called(&["Ann", "Bob"], 60);
+    deal(&mut room);
+    [2, 3].into_iter().for_each(|number| _ = knock(&mut room, number, 0));
+    room.see_out(Door::Link(player(3, false).key));
+    room.reopen(player(0, false), &lot(0));
+    assert_eq!((knock(&mut room, 1, 1), room.advance(Time(0), false)), (None, true));
+    assert_eq!(Vec::from_iter(room.players().iter().map(|it| it.life.0[0])), [0, 2, 1]);
+}
