@@ -73,3 +73,29 @@ ends.left_behind = async () => {
   await friend.shows(1);
   await keen.says(/of 3[^]*of 2[^]*of 3/);
 };
+
+/** On the narrowest phone the widest name leaves its time in its row, and the choices of a race that can't go on are apart and can be read. */
+ends.narrowest = async () => {
+  const tab = await Tab.open("WWWWWWWWWW", await chromium(), { ...PHONE, width: 320, height: 640 });
+  await tab.enter(`${await serve()}/#players=2&seconds=8&bot`);
+  const rival = native("Rival", ["join", await tab.link(), "--races=2"]);
+  await says(tab, "#names", /W\s+\d+\.\d\d s/);
+  const isApart = (it) => {
+    const [row, note] = [it.parentNode, it].map((it) => it.getBoundingClientRect());
+    return row.height < 2 * note.height && note.top >= row.top && note.bottom <= row.bottom && row.right - parseFloat(getComputedStyle(it.parentNode).paddingRight) <= note.left;
+  };
+  for (const note of await tab.page.$$("#names small")) assert(await note.evaluate(isApart), "a time has left its row, or a name can reach it");
+  await tab.shoot("result");
+
+  await again(tab);
+  await tab.shows(1);
+  rival.child.kill("SIGKILL");
+  await says(tab, "#overdue", /counts as quitting/);
+  await tab.shoot("overdue");
+  const covered = (all) =>
+    all.filter((it) => it.checkVisibility()).filter((it) => {
+      const { left, right, top, bottom } = it.getBoundingClientRect();
+      return [left + 9, right - 9].some((x) => !it.contains(document.elementFromPoint(x, (top + bottom) / 2)));
+    }).map((it) => it.id);
+  assert.deepEqual(await tab.page.$$eval("button", covered), []);
+};

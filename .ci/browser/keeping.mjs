@@ -55,6 +55,10 @@ export async function tabsAlone() {
     if (text === roster) await until("it asks for more", async () => /result is missing/.test(await ann.text("#problem")));
   }
   await ann.reaches("replay");
+  await Promise.all([ann.page.waitForNavigation(), ann.page.click("#another")]);
+  await ann.reaches("files");
+  await ann.page.click("#to-race");
+  await ann.page.waitForSelector("body[data-phase=name]");
 }
 
 /** A new tab whose database never answers races all the same, and is warned. */

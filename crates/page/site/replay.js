@@ -88,6 +88,8 @@ function play(projector) {
   $("seek").max = last;
   $("seek").oninput = () => seek(Number($("seek").value));
   $("pause").onclick = toggle;
+  // A link to where the page already is would load nothing.
+  $("another").onclick = () => void (location.hash === "#replay" && location.reload());
   $("track").onclick = $("next-kart").onclick = () => projector.follow_next();
   addEventListener("keydown", (event) => {
     const act = { Space: toggle, ArrowLeft: () => seek(at - SKIP), ArrowRight: () => seek(at + SKIP) }[event.code];

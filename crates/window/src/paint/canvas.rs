@@ -132,6 +132,11 @@ impl Canvas {
         self.0.width(text, size)
     }
 
+    /// The largest size up to `size` at which `text` fits in `room`.
+    pub fn size_to_fit(&self, text: &str, size: u16, room: f32) -> u16 {
+        size.min((f32::from(size) * room / self.width(text, size)) as u16)
+    }
+
     /// One line of text with a drop shadow, whose baseline passes through the spot.
     pub fn text(&mut self, (x, y): Spot, text: &str, style: Type) {
         let x = x - self.width(text, style.size) * style.anchor;

@@ -36,13 +36,15 @@ fn standings(canvas: &mut Canvas, scene: &Scene) {
         canvas.plate((18.0, y), (24.0, 22.0), livery(seat));
         canvas.plate((44.0, y), (150.0, 22.0), INK.faded(if own { 0.95 } else { 0.55 }));
         canvas.text((29.0, y + 17.0), &(index + 1).to_string(), Type::centred(17, WHITE));
-        let name = Type::left(16, if own { GOLD } else { WHITE });
-        canvas.text((52.0, y + 16.0), &scene.names[seat], name);
         let round_trip = scene.readout.and_then(|readout| readout.round_trips[seat]);
         let ping = round_trip.map(|time| (format!("{} ms", time.as_millis()), GREY));
-        if let Some((text, colour)) = note(scene, seat).or(ping) {
-            canvas.text((187.0, y + 16.0), &text, Type::right(12, colour));
-        }
+        let (note, colour) = note(scene, seat).or(ping).unwrap_or((String::new(), GREY));
+        canvas.text((187.0, y + 16.0), &note, Type::right(12, colour));
+        // The room for a ping is always kept, so that a name does not change its size with that.
+        let room = 131.0 - canvas.width(&note, 12).max(canvas.width("000 ms", 12));
+        let size = canvas.size_to_fit(&scene.names[seat], 16, room);
+        let name = Type::left(size, if own { GOLD } else { WHITE });
+        canvas.text((52.0, y + 16.0), &scene.names[seat], name);
     }
 }
 

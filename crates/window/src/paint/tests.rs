@@ -40,3 +40,15 @@ fn a_result_of_twelve_shows_every_kart_in_a_colour_of_its_own() {
     assert_eq!(plates, Vec::from_iter(skidline_sync::Seats::ALL.iter().map(colour)));
     assert!((1..MAX_SEATS).all(|at| !plates[..at].contains(&plates[at])));
 }
+
+#[test]
+fn the_widest_name_leaves_room_for_its_ping() {
+    let rules = Rules { seats: 2, seconds: 30, state_bytes: 0, stick_bits: 0, seed: 5 };
+    let mut scene = Scene::new(Skidline::new(rules), Seat::new(0).unwrap());
+    let mut beside = |name: &str| {
+        scene.names.0.fill(name.into());
+        let rows = Vec::from(Painter::new().paint(&scene));
+        Vec::from_iter(rows.chunks(WIDTH).take(70).flat_map(|row| row[156..200].to_vec()))
+    };
+    assert!(beside("WWWWWWWWWW") == beside("W"));
+}
