@@ -99,3 +99,13 @@ ends.narrowest = async () => {
     }).map((it) => it.id);
   assert.deepEqual(await tab.page.$$eval("button", covered), []);
 };
+
+/** One of two reloads, and is told at once that this has ended the race. Its rival is given the choices. */
+ends.reloaded_duel = async () => {
+  const [host, guest] = await open("Host", "Guest");
+  await race([host, guest], 60);
+  await guest.shows(120);
+  await guest.page.reload();
+  await until("it is told", () => guest.page.$eval("#text", (it) => /can't go on after a reload/.test(it.textContent)));
+  for (const tab of [host, guest]) await says(tab, "#overdue", /can't go on/);
+};

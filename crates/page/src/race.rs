@@ -83,6 +83,8 @@ pub struct Racer {
     picture: Picture,
     scene: Scene,
     is_pressed: bool,
+    /// An earlier page began this race.
+    is_back: bool,
     bot: Option<Bot>,
     is_traced: bool,
     has_touch: bool,
@@ -98,7 +100,12 @@ pub struct Racer {
 
 enum Phase {
     /// While there is `news` of why it has to wait, a player who has raced is shown that with its last race.
-    Lobby { lot: Lot, visit: Option<Box<Visit>>, notice: Option<Notice>, news: Option<String> },
+    Lobby {
+        lot: Lot,
+        visit: Option<Box<Visit>>,
+        notice: Option<Notice>,
+        news: Option<String>,
+    },
     Racing(Box<Player<Watched>>, Live),
     Over,
 }
@@ -135,6 +142,7 @@ impl Racer {
             picture: Picture::on(canvas)?,
             scene: Scene::new(Skidline::new(rules), Seat::new(0).expect("every race has a seat 0")),
             is_pressed: false,
+            is_back: false,
             bot: has_bot.then(|| Bot::new(u64::from_le_bytes(random().0), BOT_PRESSES_PER_S)),
             is_traced,
             has_touch: false,
@@ -166,6 +174,7 @@ impl Racer {
             // A fresh life, which can rejoin the race but never start it.
             (false, _) => {
                 racer.race(card, random())?;
+                racer.is_back = true;
                 racer.doubt = (!racer.is_host()).then(|| Doubt::new(racer.lot()));
             }
             (true, false) => {
@@ -196,6 +205,12 @@ impl Racer {
         if let Phase::Racing(player, live) = &mut self.phase {
             let button = self.bot.as_mut().map_or(self.is_pressed, |bot| bot.button(now()));
             live.refresh(player, button, &mut self.scene)?;
+            // Its rival alone is no quorum to let it in, so no wait is of use.
+            let is_doomed = self.is_back && player.roster().seats().len() == 2;
+            if is_doomed && player.holdup().is_some_and(|it| !it.is_overdue()) {
+                self.scene.stage =
+                    Stage::Waiting("A race of two can't go on after a reload".into());
+            }
             // It has chosen to go, and has no button left with which to say so again.
             if player.has_left() && !player.is_unranked() {
                 player.leave();
@@ -493,7 +508,7 @@ impl Racer {
                 .trace(|lines| TRACE.with_borrow_mut(|it| *it += &String::from_utf8_lossy(lines)));
         }
         self.booth = self.open_booth(&card);
-        self.end = None;
+        (self.end, self.is_back) = (None, false);
         self.phase = Phase::Racing(Box::new(player), Live::default());
         let locker = &mut self.locker;
         (locker.result, locker.abandonment, locker.summary) = (None, None, None);

@@ -44,7 +44,9 @@ impl Racer {
             room.advance(now(), start);
             own = Some(room.notice(&endpoint.key()));
         }
-        let Phase::Lobby { lot, visit, notice, news: shown } = &mut self.phase else { return Ok(()) };
+        let Phase::Lobby { lot, visit, notice, news: shown } = &mut self.phase else {
+            return Ok(());
+        };
         let since = self.unanswered.take().map_or(now(), |(_, since)| since);
         *notice = match visit.as_deref_mut().map_or(Ok(own), Visit::poll) {
             Ok(notice) => notice,
