@@ -94,6 +94,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [final-figures](final-figures.md) | The simulated figures on a fresh seed, beside version 4 and GGRS. |
 | [promises-on-9ac88b22](promises-on-9ac88b22.md), [promises-on-efde7019](promises-on-efde7019.md), [promises-on-8093685b](promises-on-8093685b.md), [promises-on-5b4cea25](promises-on-5b4cea25.md), [promises-past-runs](promises-past-runs.md) | The promises, checked on the releases of versions 5 and 6. |
 | [version-6](version-6.md), [when-a-leaver-may-go](when-a-leaver-may-go.md), [one-more-word](one-more-word.md), [detours](detours.md), [sticks](sticks.md) | What is behind the fixes of version 6. |
+| [join/lobby-and-page](join/lobby-and-page.md) | The lobby, `join` and the page in version 7, the queues of their tests, and the page's dead ends. |
 | [join/model-and-audit](join/model-and-audit.md) | The model, the fuzzers and the audit in version 7, and two holes that the model found. |
 | [join/checker-and-tables](join/checker-and-tables.md) | The lab in version 7: races that had stopped showing their bug, and a checker that sees a wrong place. |
 | [unreleased](unreleased.md) | Work that is only in the history. |
