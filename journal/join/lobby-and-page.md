@@ -16,14 +16,16 @@
 | Key, seat and result | `Launch` and `Seating` | `join` asked the disk for a result twice. A result that comes late ends the rejoin anyway. |
 
 ## The queues
-On 32 cores that builds were sharing, at a load of 90 to 220. One run each.
+On 32 cores that builds were sharing, at a load of 90 to 250. These are all the runs.
 
 | | tests | wall | CPU | the longest |
 |---|--:|--:|--:|---|
 | strangers, eight at a time, in the file's order | 82 | 159 s | 113 s | 48 s, and one that failed after 60 |
+| strangers, eight at a time, longest first | 82 | 118 s | 91 s | |
 | browsers, 20 tabs at a time, in a guessed order | 57 | 216 s | 427 s | the two `sleepers`, 169 s |
+| browsers, 32 tabs at a time, longest first | 62 | 172 s | 1,047 s | the same, 172 s |
 
-Three fixed lanes of strangers had added up to 388 s. Both lists are now in their measured order. The `sleepers` are the limit for the browsers: they sleep 75 s, and then wait out the minute in which a race gives up.
+Three fixed lanes of strangers had added up to 388 s. The `sleepers` are the limit for the browsers: they sleep 75 s, and then wait out the minute in which a race gives up.
 CPU is what the shell was told of, which leaves out processes that end with their namespace.
 
 ## The dead ends
