@@ -1,6 +1,6 @@
 # R643. Twelve with sticks take a longer delay beside a deaf seat
 
-**State:** open. **Found by:** [drawn races with a stick](../sticks.md).
+**State:** gone in version 7, on 20 seeds of 20. Which change ended it was not traced. **Found by:** [drawn races with a stick](../sticks.md).
 
 ## How it showed
 Twelve with sticks race on `jitter`, and one hears nothing for 7.5 s. Eight steady seats took a longer input delay, and the race stalled 8%. Nobody lost an input. It repeats on most seeds.
@@ -14,7 +14,7 @@ By reading, that traffic displaces the second datagrams which so much jitter nee
 No fix was built. To take that rule out would bring R8 back. To send a seat that reports hearing nothing no second datagrams and no old inputs is left to try.
 
 ## Tests
-`a_deaf_seat_among_twelve_with_sticks_gives_nobody_a_longer_delay` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+R643 in `crates/lab/tests/bugs/table.rs`.
 
 ## Cost
 None.

@@ -386,7 +386,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R640. Seats just beyond the allowance were put out again and again](R640-just-too-far.md) | fixed | A seat that is 142 to 158 ms from most others, and that a quorum has waited for, has 5 frames more of input delay until that is forgiven |
 | [R641. Serving a repair cost a steady seat an input](R641-serving-a-repair.md) | fixed | A liar who keeps asking for pieces has drops take up to 4 frames longer |
 | [R642. A far seat that stalls every 4 s hardly races](R642-a-stall-every-four-seconds.md) | open | None |
-| [R643. Twelve with sticks take a longer delay beside a deaf seat](R643-twelve-sticks-and-a-deaf-seat.md) | open | None |
+| [R643. Twelve with sticks take a longer delay beside a deaf seat](R643-twelve-sticks-and-a-deaf-seat.md) | gone | None |
 | [R661. A frozen game that woke marked the race over for the launch that had replaced it](R661-a-woken-game-ends-the-race.md) | fixed | None |
 | [R662. Native seats leaked TURN allocations, until nobody had a relay](R662-turn-allocations-leak.md) | fixed | A first link through TURN opens two round trips to that server later |
 | [R665. With the server dead, two new addresses in a few seconds removed a guest by the link](R665-two-new-addresses.md) | fixed | Where there are several paths, the end of an outage can be noticed a second later |

@@ -38,12 +38,11 @@ fn flaws(races: &[(&str, Demand)]) -> Option<Vec<String>> {
 }
 
 macro_rules! known {
-    ($($(#[$more:meta])* $name:ident, $issue:literal: $($race:literal => $demand:expr),+;)*) => {
+    ($($name:ident, $issue:literal: $($race:literal => $demand:expr),+;)*) => {
     pub const RACES: &[&str] = &[$($($race),+),*];
     $(
         #[test]
         #[should_panic(expected = $issue)]
-        $(#[$more])*
         fn $name() {
             let flaws = flaws(&[$(($race, $demand)),+]);
             assert!(flaws.is_none(), "{}: {flaws:?}", $issue);
@@ -120,9 +119,6 @@ known! {
         "two-restarts-in-turn-beside-a-black-hole" => ResultFor(&[3]);
     a_far_seat_that_stalls_every_four_seconds_races_half_of_the_time, "known issue R642":
         "a-stall-every-four-seconds" => Races(3, 50);
-    #[ignore = "takes many seconds"]
-    a_deaf_seat_among_twelve_with_sticks_gives_nobody_a_longer_delay, "known issue R643":
-        "twelve-sticks-and-a-deaf-seat" => NotFlagged(TAKES_A_DELAY);
     a_far_duel_keeps_its_pace, "known issue W17":
         "a-duel-at-180-ms" => AtMost(StallPercent, 18.0);
     slow_physics_among_three_outlasts_a_death, "known issue W24":

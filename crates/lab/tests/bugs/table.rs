@@ -78,6 +78,7 @@ pub const ROWS: &[Row] = &[
     row("R232", "a-stick-and-an-outage-at-40-ms", &[BackWithin(0, 300)]),
     // These ended when frames came to stand on their holders.
     row("R10", "back-among-twelve-with-jitter", &[]).slow(20),
+    row("R643", "twelve-sticks-and-a-deaf-seat", &[]).slow(4),
     row("R331", "two-gaps-at-once", &[AtMost(BystanderFreezeMs, 100.0)]),
     row("R8", "downlink-stays-full", &[]),
     row("C4", "heard-only-by-a-dead-seat", &[]),
