@@ -60,7 +60,7 @@ pub struct Uplink {
     in_vain: Option<u32>,
     updated: Time,
     slowed: Time,
-    /// The last beat in which it went beyond its pace. With a limit that was set, it never does.
+    /// The last beat in which it went beyond its pace. With a limit that was set, or a line that the race alone has filled, it never does.
     spared: Option<Beat>,
 }
 
@@ -97,7 +97,7 @@ impl Uplink {
         self.foreign -= fading;
         let queueing = bloat.saturating_sub(self.foreign);
         if self.speed <= SLOWEST && self.speed < self.limit && queueing >= QUEUEING {
-            self.in_vain = None;
+            (self.in_vain, self.spared) = (None, None);
         }
         if queueing < QUEUEING {
             self.speed_up(elapsed);
