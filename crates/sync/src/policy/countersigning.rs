@@ -8,9 +8,10 @@ use crate::{PerSeat, Seats};
 /// The newest certificate, if this seat's player is there and may have had no hand in its frame.
 ///
 /// A peer with no state can't tell which frame is the last, so it signs each. Ask only when the game has just run, or
-/// has come to the last frame.
+/// has come to the last frame. It says nothing for the state, and so does not wait to believe that.
 pub fn due(facts: &Facts) -> Option<Countersign> {
-    let Checkpoint { frame, state, .. } = facts.checkpoints.newest()?.body;
+    let Checkpoint { frame, state, .. } =
+        *facts.checkpoints.with_a_quorum().max_by_key(|it| it.frame)?;
     let roll = facts.history().at(frame).filter(|_| !facts.recovery.has_lost_state());
     let is_due = roll.is_none_or(|it| it.forfeits_from(facts.me).is_some())
         && !facts.checkpoints.countersigners(frame).contains(facts.me)

@@ -217,3 +217,13 @@ fn a_voter_whose_game_has_hung_seconds_a_forfeit_that_an_honest_one_has_prevoted
     };
     assert_eq!([(700, "1234"), (700, "123"), (100, "1234")].map(accepts), [true, false, false]);
 }
+
+#[test]
+fn a_seat_does_not_wait_to_believe_a_certificate_and_signs_anew_if_a_strike_undoes_it() {
+    let mut rig = Rig::started(REBORN);
+    rig.clock_at(120).report("1234567", |_| {}).vouch("12345", checkpoint(120, 1));
+    assert!(rig.node.checkpoints.newest().is_none());
+    assert!(rig.refresh().has_countersigned(120));
+    assert!(!rig.rule(strike("7", 110)).refresh().has_countersigned(120));
+    assert!(rig.vouch("12345", checkpoint(120, 2)).refresh().has_countersigned(120));
+}
