@@ -96,6 +96,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [version-6](version-6.md), [when-a-leaver-may-go](when-a-leaver-may-go.md), [one-more-word](one-more-word.md), [detours](detours.md), [sticks](sticks.md) | What is behind the fixes of version 6. |
 | [join/lobby-and-page](join/lobby-and-page.md) | The lobby, `join` and the page in version 7, the queues of their tests, and the page's dead ends. |
 | [join/model-and-audit](join/model-and-audit.md) | The model, the fuzzers and the audit in version 7, and two holes that the model found. |
+| [join/bindings](join/bindings.md) | C, C# and Bevy in version 7: fixes that had not reached parties and leavers, and what their builds cost. |
 | [join/checker-and-tables](join/checker-and-tables.md) | The lab in version 7: races that had stopped showing their bug, and a checker that sees a wrong place. |
 | [join/saved-files](join/saved-files.md) | What was saved of protocol 6 and why, and the released league on version 7. |
 | [unreleased](unreleased.md) | Work that is only in the history. |
