@@ -8,9 +8,9 @@ Most hunks wanted both. The faults were where a fix's rule had never met the new
 | rule | where it was lost | test |
 |---|---|---|
 | A handle is busy until its free returns | A party left the table before it said goodbye. In C#, a second `Dispose` could then free the callbacks under the transport's thread. `Table::free` and `Callbacks.End` now serve peers and parties alike | `APartyIsBusyWhileItIsDisposedOf` |
-| What a callback throws comes back once (R1080) | With `RunsOnAnyThread`, `Dispose` does not wait, so nothing threw it. `Leavers.Wait` does now. `Party.Dispose` was silent too | `WhatAGameThrowsOnAnyThreadComesBackOnce`, `WhatAPartysTransportThrowsComesBackOnce` |
+| What a callback throws comes back once (D660, R1080) | With `RunsOnAnyThread`, `Dispose` does not wait, so nothing threw it. `Leavers.Wait` does now. `Party.Dispose` was silent too | `WhatAGameThrowsOnAnyThreadComesBackOnce`, `WhatAPartysTransportThrowsComesBackOnce` |
 | A game that has caught an exception can join again at once | With `RunsOnAnyThread` even that peer, and one that was done, went to another thread with its port | `APeerThatNobodyNeedsIsGoneWhenDisposeReturns` |
-| No callback waits for its own peer (D660) | `Leavers.Wait` joined its own thread. In C a free that blocks was counted as a leaver, so `skidline_leavers_wait` in its `step` never returned | `AGameThatDisposesOfItsLeaverDoesNotWaitForItself`, `a_game_whose_free_blocks_does_not_wait_for_itself` |
+| No callback waits for its own peer | `Leavers.Wait` joined its own thread. In C a free that blocks was counted as a leaver, so `skidline_leavers_wait` in its `step` never returned | `AGameThatDisposesOfItsLeaverDoesNotWaitForItself`, `a_game_whose_free_blocks_does_not_wait_for_itself` |
 | The key's lock comes before the port (D238, R666) | A party in C took none. It now begins a `Launch`, and a peer a `Seating`. A party that was frozen and replaced is told by `skidline_party_poll` | `launches.c` |
 | No program gets a struct of another size (D266) | Three structs grew under `_v2`. There are 23 functions named `_v3`, and the eight of `_v2` refuse | `tests/v2/`, which has the release's header |
 
@@ -45,8 +45,11 @@ Seconds of CPU with no compiler cache, on 32 cores at a load of 15 to 220. Each 
 | step | CPU |
 |---|--:|
 | `.ci/ports build`, all at `opt-level=1` | 3,770 |
+| the same, with only what a race runs through optimised | 2,210 |
 | `.ci/bevy build` | about 870 |
 | `.ci/rapier build` | about 860 |
 | `.ci/libraries`, with both builds of `.ci/packages` | 650, and 140 for its two tools |
+
+Without optimisation iroh's two DLLs failed to link, with 93,561 exports, until MinGW was told to export nothing unasked. That flag can't be given to one package, whose build script gets it too.
 
 No folder is shared. Each step has another compiler, target, set of features or source of the libraries, which is what it checks, and cargo runs one build at a time in a folder.
