@@ -4,12 +4,12 @@
 //! them, so that the [spacing](super::spacing) shows how long the line took. No queue has to form to find its speed,
 //! and the peer that asks has no say in it. See `journal/big-states.md`.
 
+use super::link::Link;
 use super::{Network, Supply};
 use crate::Seat;
 use crate::base::sorted;
 use crate::base::time::FRAME;
 use crate::protocol::packet::{Packet, Part, SAFE_DATAGRAM};
-use crate::tuning::BIG_SNAPSHOT;
 
 impl Network {
     /// Ends a beat's datagrams.
@@ -20,10 +20,7 @@ impl Network {
         packet: &mut Packet,
         send: &mut impl FnMut(Seat, &[u8]),
     ) {
-        let fetching = self.links.seats(|link| {
-            let served = link.owed.snapshot.as_ref();
-            served.is_some_and(|(snapshot, _)| snapshot.checkpoint.outline.bytes >= BIG_SNAPSHOT)
-        });
+        let fetching = self.links.seats(Link::is_served_a_big_snapshot);
         // One that races could ask for ever.
         let returning = (fetching & supply.log.lineup().members()) - supply.situation.racing;
         if returning.is_empty() || !self.uplink.poll_spare_turn(supply.situation.beat) {
