@@ -54,6 +54,21 @@ The first six were found by reading, and each has a test in `node/tests/counters
 In `finish-waits-for-a-seat-that-dies-twice` a peer gave up 9 s too soon, with the trial and at first here. The seat is back for 0.3 s, countersigns, and dies again. So no signature is awaited, but the finish still waits a window for any proof of a fork that it may bring.
 Version 6 had waited for its window too, and only that wait had earned patience. The wrong guess was that the new timer did not earn it. Now a beat of either wait earns what a frame would. The row passes on 20 seeds of 20.
 
+## Behind a full relay
+
+One seed of each row had passed. On twenty, `restart-behind-a-busy-relay` ranked a seat last that was heard throughout, which version 6 did not: three seats are heard only through one whose uplink is full.
+The argument takes a timely seat, and this one is not. A presence is made anew all the time, so one copy gets through. A countersignature is made once, and first needs the certificate.
+
+| | wrongly last | no result |
+|---|--:|--:|
+| as first built | 3 of 20 | 0 |
+| a countersignature goes however full the line is | 2 of 20 | 0 |
+| and a certificate need not be believed to be signed | 9 of 60 | 0 |
+| and the last votes go likewise, to everyone | 0 of 60 | 3 |
+| **the same, only to seats that have yet to countersign** | 0 of 80 | 0 |
+
+Only the last votes made a difference that these counts show. To push them to everyone lost results, and let liars add to anyone's upload with votes on other frames.
+
 ## What it costs
 
 - A message for each checkpoint from a seat that is out. A race in which all drive the last frame sends none, and waits for nothing.

@@ -43,6 +43,9 @@ A full queue loses the pieces between them, so the more was sent, the faster the
 | as merged | 19.4 | 14.8 | 9.3 | 4.6 | 1.4 |
 | now | 19.3 | 14.8 | 9.3 | 4.6 | 1.4 |
 
+At 100 kbit/s the worst of twelve rejoins still took 112 s, against 84 in version 6, and no switch mended that. Counting pieces by server did: one of the two sent next to none. Once it had lost a few and owed none, it sent the fetcher
+every beat again, and its line had no room for the next. It now spares the line for all of a big fetch, and sends no probes meanwhile. The median is 80 s and the worst 88, against 73 and 84.
+
 So at 500 and 1,000 kbit/s a big state still comes later than in version 6. At 500 the others stall less for it, 0.25% against 0.89. That was not traced.
 
 ## Layers in `policy`

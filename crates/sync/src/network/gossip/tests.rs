@@ -23,7 +23,7 @@ fn replaced_and_sent_at(topic: Topic, own: bool, posts: &[u64], times: &[u64]) -
         let mut packet = Packet::default();
         let mut scheduler = Scheduler::default();
         scheduler.handle_time(at(time), 100_000.0);
-        gossip.write(&link, &mut packet, &mut scheduler, (1, false), at(time));
+        gossip.write(&link, &mut packet, &mut scheduler, (1, false, None), at(time));
         !packet.is_empty()
     };
     times.iter().copied().filter(sent).collect()

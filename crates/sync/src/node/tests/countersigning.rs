@@ -227,3 +227,19 @@ fn a_seat_does_not_wait_to_believe_a_certificate_and_signs_anew_if_a_strike_undo
     assert!(!rig.rule(strike("7", 110)).refresh().has_countersigned(120));
     assert!(rig.vouch("12345", checkpoint(120, 2)).refresh().has_countersigned(120));
 }
+
+#[test]
+fn on_a_full_line_the_last_votes_go_on_to_a_seat_only_until_it_has_countersigned() {
+    let mut rig = finish_without("7");
+    let sent_votes = |rig: &mut Rig| {
+        rig.pass(ms(5000)).report("1234567", |_| {}).line(-5000);
+        let is_last_vote = |part: &Part| {
+            matches!(part, Part::Gossip(it) if matches!(&**it, Message::Checkpoint(vote)
+                if vote.seat == seat(5) && vote.body.checkpoint.frame == Frame(FINISH)))
+        };
+        rig.sends().iter().filter(|it| it.1.iter().any(is_last_vote)).map(|it| it.0).collect()
+    };
+    let before: Seats = sent_votes(&mut rig);
+    assert!(before.contains(seat(7)) && !before.contains(seat(1)), "{before:?}");
+    assert!(!sent_votes(rig.countersign_by("7")).contains(seat(7)));
+}
