@@ -43,3 +43,14 @@ Of 67 races that version 6 ranked wrongly, `check` flagged 4. It asked only whet
 Its first form also took a cut for absence. That flagged `unheard-and-quits-after-the-finish`, whose player is there at the finish, signs into a cut, and quits before it heals. Not to be heard is not to be away, either.
 
 `search --endings` draws such races. A test holds some to their draw alone, with no checker: the seat that is gone is removed, and the one that is back is not.
+
+## Two groups of clocks in a bare quorum
+
+Race 492 of the search put a steady seat out 2.6 s after a cut had healed (`clocks-apart-in-a-bare-quorum`). Of seven members two were out. In a one-way cut three clocks had run on, and two had stood.
+Those who are out agree with every clock, so each group had the median, and the race went on with them 0.9 s apart. A removal then made it a tie, the groups jumped by unequal halves, and a seat was struck for the 280 ms that were left.
+
+| option | |
+|---|---|
+| The late clocks follow the three | Three of seven can be liars. |
+| Fall back to any laggard that the quorum needs | One liar could then draw back every clock. Not built. |
+| **In a bare quorum, fall back to half of the other racers,** where it took more than half | They can stop that race anyway. The clocks now meet within 2 s, before the removal. |
