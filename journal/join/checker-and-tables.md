@@ -33,7 +33,7 @@ Each now caps that delay. A race that needs a seat to be out should not leave th
 | jitter only | 84 | 0 | 41 ms |
 | **each link loses every hundredth datagram, and all take the longest that jitter could** | 40 | 0 | |
 
-Nearly all the long gaps come 0.3 to 0.4 s after the restart, as the fetch begins. So its start seems to use up the cushion, and one lost datagram then shows. That was not traced, and is not mended.
+Nearly all the long gaps come 0.3 to 0.4 s after the restart, as the fetch begins. So its start seems to use up the cushion, and one lost datagram then shows. That was not traced, and is not mended. So the test has the scripted races beside its drawn one, and not in its place: alone they would be less strict.
 
 ## A checker that sees a wrong place
 

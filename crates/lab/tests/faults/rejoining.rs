@@ -130,9 +130,11 @@ fn steady_loss() -> impl FnMut(Packet) -> Passage {
 
 #[test]
 fn a_snapshot_of_one_mebibyte_comes_within_the_uplinks_and_stalls_nobody() {
-    let mut scenario = plan(13, "{ at_s = 2.5, kind = 'kill', seats = [3], for_s = 1 }").scenario;
-    scenario.game.state_bytes = 1 << 20;
-    // Every datagram takes as long as the usual network's slowest.
+    let mut plan = plan(13, "{ at_s = 2.5, kind = 'kill', seats = [3], for_s = 1 }");
+    plan.scenario.game.state_bytes = 1 << 20;
+    stalls_nobody(Race::run(&plan));
+    // And with nothing left to chance: every datagram takes as long as that network's slowest.
+    let mut scenario = plan.scenario;
     let network = &mut scenario.network;
     network.delay_ms.iter_mut().flatten().for_each(|ms| *ms += network.jitter_ms);
     (network.jitter_ms, network.loss) = (0.0, 0.0);
