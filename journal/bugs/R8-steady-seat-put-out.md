@@ -22,7 +22,8 @@ held up its inputs, and after a drop it gets only the time that its link needs. 
 
 Still open, and not traced: among three with one seat 1.3 s away, which the fixes made worse (7 of 8 seeds, and none before). `accusers-and-a-lag-switch` failed on 1 seed of 3, and since [R24](R24-a-ruling-freezes-the-screens.md)'s fix on 0 of 100. A tester also saw a restarted seat lose an input when another stops half a second after its return, which was [R26](R26-a-watcher-waits-for-the-dead.md). `late-start-among-withholders` and its start, `put-out-at-the-start-among-withholders`, are [mended](../deleted-rules.md). The search also found a restarted seat that loses one input 2 frames after its return, on 1 seed of 20 of that race, with 98 ms between regions and 3% loss. That is too rare for a test.
 
-In `downlink-stays-full` a seat lost 35 inputs over 2 s after a download of 0.25 s. It holds on all 20 seeds since release on holders and [W45](W45-back-with-an-early-clock.md)'s quicker round trip. Which of them did it was not traced.
+In `downlink-stays-full` a seat lost 35 inputs over 2 s after a download of 0.25 s. Since release on holders and [W45](W45-back-with-an-early-clock.md)'s quicker round trip it shows on 2 seeds of 20, and its test is expected to fail.
+The race's own traffic keeps the queue long, so the seat reaches the limit on signing ahead, and its clock slips by 240 ms. It learns that only from fresh inputs, 0.3 s after it has caught up. To make up the lost frames as soon as the limit lifts is left to try.
 
 The search last found `longer-delay-on-heavy-jitter`: with 75 ms of jitter on every link, a steady seat took an extra delay, on 4 seeds of 8. Four or five such links can all be quiet by chance, so a gap now counts as 2 frames less there: 0 of 20.
 

@@ -15,8 +15,9 @@ The release wins on the checker's excuses and on the gang that hides a fork. The
 
 Both trees had moved or written four races, to different folders. Each is now once in `scenarios/holes`. Two different races had the name `a-fetch-of-over-a-minute`, and one is now `a-fetch-of-five-megabytes`. Nine rows were in both tables.
 
-Known issues that hold, and are rows: R82, R90, R331, R643, `probation-on-a-far-clumpy-line`, `put-out-at-the-start-among-withholders`, `downlink-stays-full`, `relay-behind-a-long-queue`, `back-among-twelve-with-jitter` (100 seeds of 100) and
+Known issues that hold, and are rows: R82, R90, R331, R643, `probation-on-a-far-clumpy-line`, `put-out-at-the-start-among-withholders`, `relay-behind-a-long-queue`, `back-among-twelve-with-jitter` (100 seeds of 100) and
 `a-clock-jump-and-a-long-window`. `fork-of-seat-9` and `long-cut-with-sticks` are new: the release passed them, and the unreleased work did not.
+`downlink-stays-full` was a row of the unreleased work by its seeds. It fails on 2 of 20, and stays [the known issue](../bugs/R8-steady-seat-put-out.md) that it is in the release.
 
 Two races no longer did what they were written for. A delay of 280 to 300 ms used to keep a seat out, and now it takes 16 frames of extra delay and races on. So `void-with-old-standings` had no seat that was out, and the lie `undo` had no victims, on 40 seeds of 40.
 Each now caps that delay. A race that needs a seat to be out should not leave that to the tuning.

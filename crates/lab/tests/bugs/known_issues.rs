@@ -137,6 +137,8 @@ known! {
         "a-clumpy-line-among-twelve" => NotFlagged(STAYS_OUT);
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
         "put-out-among-three" => NotFlagged(IS_PUT_OUT);
+    a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":
+        "downlink-stays-full" => NotFlagged(LOSES_AN_INPUT);
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
         "thin-far-uplinks" => NotFlagged(IS_NOT_REMOVED);
     a_quorum_that_is_linked_through_a_full_uplink_gets_a_result, "known issue R10":
