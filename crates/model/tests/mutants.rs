@@ -17,7 +17,11 @@ mod code {
     include!(concat!(env!("OUT_DIR"), "/code.rs"));
     pub use self::holdings::holdings;
     pub use self::roll::{Roll, Rules, SeatState, history::History, prospect::*, verdict::*};
-    pub use self::{absentees::Absentees, forks::Holdings, loose::Loose};
+    pub use self::{
+        absentees::{Absentees, Wait},
+        forks::Holdings,
+        loose::Loose,
+    };
     pub use self::{accord::Accord, agreement::*, checkpoints::*, halts::*, line::*, witness::*};
 
     pub fn keeps(mutant: &str) -> bool {
@@ -194,6 +198,8 @@ mutants! {
     a_finisher_is_awaited breaks TheFinishComes in an_end_of(4);
     a_return_is_never_driven breaks TheFinishComes in an_end_of(2);
     the_heard_are_awaited_for_ever breaks TheFinishComes in an_end_of(3);
+    no_time_is_made_up breaks OnlyTheAbsentForfeit in an_end_of(3);
+    all_time_is_made_up breaks TheFinishComes in an_end_of(3);
     the_dead_get_a_second_window breaks TheFinishComes in an_end_of(8);
     the_removed_are_awaited breaks OnlyTheAbsentForfeit in an_end_of(8);
 

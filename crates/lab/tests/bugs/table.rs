@@ -360,6 +360,8 @@ pub const ROWS: &[Row] = &[
         "back-long-after-the-finish-in-a-hitch",
         &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved],
     ),
+    row("R1005", "back-in-time-in-a-long-hitch", &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved]),
+    row("R1005", "deaf-until-a-long-hitch", &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved]),
     row("R1005", "back-after-the-finish-with-a-hung-game", &[Removes(3), Last(3)]),
     row(
         "R1006",

@@ -12,7 +12,7 @@ use fastrand::Rng;
 use skidline_sync::wire::{Decision, Ruling, Snapshot, minority, quorum};
 use skidline_sync::{Change, Frame, PerSeat, Seat, Seats, Why};
 
-use super::code::{Absentees, Checkpoints, Roll, Rules};
+use super::code::{Absentees, Checkpoints, Roll, Rules, Wait};
 use super::log::INTERVAL;
 use super::sample::{Run, chance, one, pick, sample, some};
 use super::{Claim, Findings, Sight};
@@ -31,6 +31,7 @@ struct Voter {
     seat: Seat,
     checkpoints: Checkpoints,
     certified_at: i32,
+    wait: Wait,
     /// The beat in which each seat's countersignature comes.
     signed_at: PerSeat<Option<i32>>,
 }
@@ -64,7 +65,8 @@ pub fn finish(seats: usize, only: Option<Claim>, seeds: Range<u64>) -> Findings 
 impl Voter {
     fn new(seat: Seat, rng: &mut Rng) -> Voter {
         let checkpoints = Checkpoints::new(INTERVAL, Snapshot::start(Vec::new()));
-        Voter { seat, checkpoints, certified_at: within(rng, DELTA), signed_at: PerSeat::default() }
+        let (wait, signed_at) = Default::default();
+        Voter { seat, checkpoints, certified_at: within(rng, DELTA), wait, signed_at }
     }
 }
 
@@ -93,7 +95,7 @@ impl End {
             members: self.members,
             countersigners: voter.checkpoints.countersigners(LAST),
             excused: self.fated(Fate::GaveUp),
-            certified_for: (beat - voter.certified_at).max(0),
+            wait: voter.wait,
             missed_for: PerSeat::from_fn(missed_for),
         }
     }
@@ -111,6 +113,12 @@ impl End {
             for voter in &mut self.voters {
                 let signers = Seats::ALL.filter(|seat| voter.signed_at[seat] == Some(beat));
                 signers.iter().for_each(|seat| voter.checkpoints.handle_countersign(seat, LAST));
+                if beat > voter.certified_at {
+                    let is_unreached = |it: Player| it.is_unreached(voter.seat, beat);
+                    let unreached =
+                        Seats::ALL.filter(|it| self.players[it].is_some_and(is_unreached));
+                    voter.wait.handle_beat(unreached);
+                }
             }
             loop {
                 let views = Vec::from_iter(self.voters.iter().map(|it| self.view(it, beat)));

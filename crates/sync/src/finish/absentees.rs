@@ -28,10 +28,38 @@ pub struct Absentees<'a> {
     pub countersigners: Seats,
     /// Those that may have given up in a long standstill. No vote puts them last.
     pub excused: Seats,
-    /// The beats since it has held the last frame's certificate, before which nobody can countersign.
-    pub certified_for: i32,
+    /// The time since it has held the last frame's certificate, before which nobody can countersign.
+    pub wait: Wait,
     /// The beats since it last heard each seat.
     pub missed_for: PerSeat<i32>,
+}
+
+/// A voter's count of the beats since it has held the last frame's certificate.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Wait {
+    beats: i32,
+    /// Those in which each seat was out of reach.
+    away: PerSeat<i32>,
+    /// The same, but for an absence that it is not back from.
+    lost: PerSeat<i32>,
+}
+
+impl Wait {
+    /// How many there have been.
+    pub fn beats(&self) -> i32 {
+        self.beats
+    }
+
+    /// Takes a beat in which the certificate could not get to the `unreached`, or their answer not come.
+    pub fn handle_beat(&mut self, unreached: Seats) {
+        self.beats += 1;
+        for seat in Seats::ALL {
+            match unreached.contains(seat) {
+                true => self.away[seat] += 1,
+                false => self.lost[seat] = self.away[seat],
+            }
+        }
+    }
 }
 
 /// The seats that must countersign the `last` frame. One that crossed the line while driven has signed for that by its inputs.
@@ -71,7 +99,9 @@ impl Absentees<'_> {
     }
 
     fn due_within(&self, beats: i32) -> Seats {
-        let waited = |seat: Seat| self.missed_for[seat].max(self.certified_for - ANSWER);
+        // Its game has had no chance while it was cut off. But a liar could be so for most of the time.
+        let lost = |seat: Seat| self.wait.lost[seat].min(self.rules.window);
+        let waited = |seat: Seat| self.missed_for[seat].max(self.wait.beats - lost(seat) - ANSWER);
         self.unsigned()
             .filter(|seat| self.rules.outlasts_window(waited(seat).saturating_add(beats)))
     }

@@ -26,10 +26,11 @@ pub fn is_awaited(facts: &Facts) -> bool {
     last.is_some_and(|it| awaited(it, facts.simulation.crossed()).contains(facts.me))
 }
 
-/// Whether its game has come to the last frame, and anyone can countersign that.
-pub fn is_open(facts: &Facts) -> bool {
-    facts.simulation.is_over()
-        && facts.checkpoints.certificate(facts.simulation.settled()).is_some()
+/// The seats that are unheard or hear nobody, once its game has come to the last frame and anyone can countersign that.
+pub fn unreached(facts: &Facts) -> Option<Seats> {
+    facts.simulation.finish().and(facts.checkpoints.certificate(facts.simulation.settled()))?;
+    let deaf = facts.network.reporting(|seat, its| its.heard.without(seat).is_empty());
+    Some(deaf | Seats::ALL.filter(|seat| facts.attendance.witness().missed_for(seat) > 0))
 }
 
 /// `None` until its game has come to the last frame.
@@ -43,7 +44,7 @@ pub fn absentees<'a>(facts: &Facts<'a>) -> Option<Absentees<'a>> {
         members: facts.lineup().members(),
         countersigners: facts.checkpoints.countersigners(last.frame()),
         excused: absent.filter(|seat| giving_up::is_excused(facts, seat)),
-        certified_for: facts.finish.certified_for(),
+        wait: facts.finish.wait(),
         missed_for: PerSeat::from_fn(|seat| facts.attendance.witness().missed_for(seat)),
     })
 }

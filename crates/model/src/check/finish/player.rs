@@ -10,7 +10,7 @@ use crate::check::sample::{chance, pick};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
-    /// It is timely again within its window.
+    /// It is timely again within its window, and its game runs within another.
     IsBack,
     /// It is never heard again.
     Died,
@@ -20,7 +20,7 @@ pub enum Fate {
     Quit,
     /// It is silent after a long standstill.
     GaveUp,
-    /// It shows its countersignature to whom it likes, when it likes.
+    /// It shows its countersignature to whom it likes, when it likes, and says most of the time that it is deaf.
     Lies,
 }
 
@@ -29,6 +29,8 @@ pub struct Player {
     pub fate: Fate,
     /// The beats in which it fell silent, and in which it is there again.
     away: (i32, i32),
+    /// For how long after that its game is in a hitch.
+    hitch: i32,
     /// How much longer its first datagram takes to each voter than its last did.
     transit: PerSeat<i32>,
 }
@@ -46,19 +48,30 @@ impl Player {
         } else {
             since + within(rng, RULES.window)
         };
-        Player { fate, away: (since, until), transit: PerSeat::from_fn(|_| within(rng, 12)) }
+        Player {
+            fate,
+            away: (since, until),
+            hitch: within(rng, RULES.window),
+            transit: PerSeat::from_fn(|_| within(rng, 12)),
+        }
     }
 
     pub fn missed_for(self, by: Seat, beat: i32) -> i32 {
         if beat < self.away.1 + self.transit[by] { beat - self.away.0 } else { 0 }
     }
 
+    pub fn is_unreached(self, by: Seat, beat: i32) -> bool {
+        self.missed_for(by, beat) > 0 || self.fate == Fate::Lies && beat % 10 > 0
+    }
+
     /// The beat by which it must have its place, or have lost it.
     pub fn is_settled_by(self) -> i32 {
         match self.fate {
-            Fate::IsBack => self.away.1.max(0) + 2 * DELTA,
+            Fate::IsBack => self.away.1.max(0) + self.hitch + 2 * DELTA,
             Fate::Died => self.away.0 + RULES.window + 12 + 1,
-            _ => DELTA + RULES.window + SLACK,
+            Fate::Lies => DELTA + 2 * RULES.window + SLACK,
+            Fate::GaveUp => DELTA + RULES.window + SLACK,
+            Fate::Hung | Fate::Quit => DELTA.max(self.away.1 + 12) + RULES.window + SLACK,
         }
     }
 
@@ -68,12 +81,12 @@ impl Player {
             let earlier = LAST - i32::from(INTERVAL);
             voters.iter_mut().for_each(|it| it.checkpoints.handle_countersign(seat, earlier));
         }
-        let signed = self.away.1.max(0) + within(rng, DELTA);
+        let signed = self.away.1.max(0) + self.hitch + within(rng, DELTA);
         let signed = match self.fate {
             Fate::IsBack => signed,
             Fate::Hung if !keeps("a_hung_game_countersigns") => signed,
             Fate::Quit if !keeps("a_quitter_countersigns") => signed,
-            Fate::Lies if chance(rng, 80) => rng.i32(0..=DELTA + RULES.window + SLACK),
+            Fate::Lies if chance(rng, 80) => rng.i32(0..=self.is_settled_by()),
             _ => return,
         };
         // The first voter to have it passes it on.

@@ -92,6 +92,22 @@ fn a_seat_that_is_heard_has_a_window_and_a_second_from_the_certificate() {
 }
 
 #[test]
+fn a_seat_that_comes_back_is_given_the_time_that_it_lost_but_no_more_than_a_window() {
+    let waits = |absences, heard| {
+        let mut rig = finish_without("7");
+        let is_overdue = |rig: &mut Rig| {
+            rig.pass(FRAME).clock_at(FINISH).report("1234567", |it| it.heard = seats("01")).beat();
+            rig.accepts(forfeit("7"))
+        };
+        // In these reports it hears nobody.
+        (0..absences).for_each(|_| assert!(!is_overdue(rig.listen(400, heard))));
+        401 * absences + (1..).find(|_| is_overdue(&mut rig)).unwrap()
+    };
+    assert_eq!([0, 1, 2].map(|it| waits(it, "1234567") - UNSIGNED), [0, 400, 600]);
+    assert_eq!(waits(1, "123456") - UNSIGNED, 400);
+}
+
+#[test]
 fn no_window_runs_without_a_quorum() {
     assert!(!finish_without("7").listen(2 * UNSIGNED, "123").accepts(forfeit("7")));
 }
