@@ -9,8 +9,10 @@ mod run_in;
 use std::ops::Range;
 
 use fastrand::Rng;
-use skidline_sync::wire::{Decision, Ruling, Snapshot, minority, quorum};
-use skidline_sync::{Change, Frame, PerSeat, Seat, Seats, Why};
+use skidline_sync::wire::{
+    CheckpointCertificate, Countersign, Decision, Ruling, Snapshot, minority, quorum,
+};
+use skidline_sync::{Change, Frame, PerSeat, Seat, Seats, Time, Why};
 
 use super::code::{Absentees, Checkpoints, Roll, Rules, Wait};
 use super::log::INTERVAL;
@@ -20,6 +22,8 @@ use player::{Fate, Player};
 use run_in::RunIn;
 
 const LAST: Frame = Frame(30);
+/// The checkpoint before it.
+const EARLIER: Frame = Frame(10);
 const RULES: Rules = Rules { window: 120, ..run_in::RULES };
 /// Δ, in beats. They are counted from when the first peer has the last frame's certificate.
 const DELTA: i32 = 23;
@@ -64,10 +68,19 @@ pub fn finish(seats: usize, only: Option<Claim>, seeds: Range<u64>) -> Findings 
 
 impl Voter {
     fn new(seat: Seat, rng: &mut Rng) -> Voter {
-        let checkpoints = Checkpoints::new(INTERVAL, Snapshot::start(Vec::new()));
+        let mut checkpoints = Checkpoints::new(INTERVAL, Snapshot::start(Vec::new()));
+        for frame in [EARLIER, LAST] {
+            let body = Snapshot::of_bytes(frame, Vec::new(), &[]).checkpoint;
+            let certificate = CheckpointCertificate { body, signatures: Vec::new() };
+            checkpoints.handle_certificate(certificate, Time::default());
+        }
         let (wait, signed_at) = Default::default();
         Voter { seat, checkpoints, certified_at: within(rng, DELTA), wait, signed_at }
     }
+}
+
+fn countersign(frame: Frame) -> Countersign {
+    Countersign { frame, state: Snapshot::of_bytes(frame, Vec::new(), &[]).checkpoint.state }
 }
 
 /// Up to `most`, and often at one end.
@@ -112,7 +125,9 @@ impl End {
         for beat in 0..=deadlines.max().unwrap_or(0) {
             for voter in &mut self.voters {
                 let signers = Seats::ALL.filter(|seat| voter.signed_at[seat] == Some(beat));
-                signers.iter().for_each(|seat| voter.checkpoints.handle_countersign(seat, LAST));
+                signers
+                    .iter()
+                    .for_each(|seat| voter.checkpoints.handle_countersign(seat, countersign(LAST)));
                 if beat > voter.certified_at {
                     let is_unreached = |it: Player| it.is_unreached(voter.seat, beat);
                     let unreached =

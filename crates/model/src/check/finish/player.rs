@@ -3,9 +3,8 @@
 use fastrand::Rng;
 use skidline_sync::{PerSeat, Seat};
 
-use super::{DELTA, LAST, RULES, SLACK, Voter, within};
+use super::{DELTA, EARLIER, RULES, SLACK, Voter, countersign, within};
 use crate::check::code::keeps;
-use crate::check::log::INTERVAL;
 use crate::check::sample::{chance, pick};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +77,7 @@ impl Player {
     pub fn countersign(self, seat: Seat, voters: &mut [Voter], rng: &mut Rng) {
         // Its game may have run, with its player there, at the checkpoint before.
         if rng.bool() {
-            let earlier = LAST - i32::from(INTERVAL);
+            let earlier = countersign(EARLIER);
             voters.iter_mut().for_each(|it| it.checkpoints.handle_countersign(seat, earlier));
         }
         let signed = self.away.1.max(0) + self.hitch + within(rng, DELTA);

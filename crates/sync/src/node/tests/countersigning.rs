@@ -104,7 +104,7 @@ fn a_seat_that_comes_back_is_given_the_time_that_it_lost_but_no_more_than_a_wind
         401 * absences + (1..).find(|_| is_overdue(&mut rig)).unwrap()
     };
     assert_eq!([0, 1, 2].map(|it| waits(it, "1234567") - UNSIGNED), [0, 400, 600]);
-    assert_eq!(waits(1, "123456") - UNSIGNED, 400);
+    assert_eq!(waits(1, "123456") - UNSIGNED, 399, "it is missed from the second beat");
 }
 
 #[test]
@@ -258,4 +258,16 @@ fn on_a_full_line_the_last_votes_go_on_to_a_seat_only_until_it_has_countersigned
     let before: Seats = sent_votes(&mut rig);
     assert!(before.contains(seat(7)) && !before.contains(seat(1)), "{before:?}");
     assert!(!sent_votes(rig.countersign_by("7")).contains(seat(7)));
+}
+
+#[test]
+fn a_countersignature_counts_again_if_its_state_is_certified_again_after_a_strike() {
+    let mut rig = Rig::started(REBORN);
+    let Checkpoint { frame, state, .. } = checkpoint(120, 1);
+    let signed = Message::Countersign(rig.field.sign(7, Countersign { frame, state }));
+    assert!(rig.clock_at(120).vouch("12345", checkpoint(120, 1)).takes(signed.clone()));
+    assert!(rig.rule(strike("6", 110)).node.checkpoints.countersigners(frame).is_empty());
+    // To sign it anew makes the same bytes, which are no news.
+    rig.vouch("12345", checkpoint(120, 1)).pass(ms(100)).takes(signed);
+    assert_eq!(rig.node.checkpoints.countersigners(frame), seats("7"));
 }
