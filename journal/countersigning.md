@@ -48,6 +48,8 @@ The first six were found by reading, and each has a test in `node/tests/counters
 - **The game must have run after the certificate.** The trial asked that it had run in the last moment, which a new process passes before its game has run at all.
 - **A voter whose game has hung seconds a removal** that more have prevoted than can be liars. It can't know the last frame, and among four the rest may need it. In version 6 it could go by the roll.
 - **A no-show is out from the first frame.** The model found that one which came only to say that it had left was dated from then. To mend it deleted a special case.
+- **An absence is made up.** The wait ran on while a seat was cut off, and had no certificate to sign. One that was back in time with its game in a hitch was then last, in 9 races of 9, and in none with version 6.
+  It is now given the beats that it lost, once it is back, and a window of them at most. [The attacks](attacks-on-version-7.md) have the options.
 
 ## The row that failed
 
@@ -72,7 +74,7 @@ Only the last votes made a difference that these counts show. To push them to ev
 ## What it costs
 
 - A message for each checkpoint from a seat that is out. A race in which all drive the last frame sends none, and waits for nothing.
-- The result waits 11.2 s for a game that has hung, where it waited about 10.5. A rival's restart or hitch stops that clock.
+- The result waits 11.2 s for a game that has hung, where it waited about 10.5. A rival's restart or hitch stops that clock. If that seat is also cut off for a while after the finish, the wait is as much longer, and 21.2 s at most.
 - A seat that is out and deaf through all of that wait is last, though it is heard. So is one whose game is away for all of it.
 - A player who quits while out is removed as timed out, after its window, and no longer brought back at the finish to say that it has left.
 

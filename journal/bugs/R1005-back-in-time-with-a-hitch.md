@@ -1,6 +1,6 @@
 # R1005. A player who is back in time, in a hitch, is last
 
-**State:** fixed in version 7, by [the countersignature](../countersigning.md). What is left, below, is of version 6. **Found by:** a tester. It came of the fix for [R271](R271-all-games-load-at-once.md).
+**State:** fixed in version 7, by [the countersignature](../countersigning.md). A longer hitch [showed it again](../attacks-on-version-7.md) there, and that is fixed too. What is left, below, is of version 6. **Found by:** a tester. It came of the fix for [R271](R271-all-games-load-at-once.md).
 
 ## How it showed
 One of four was cut off for 8.5 s, until half a second after the finish. Its game was then in one hitch of 3 s. It was removed and last, though its link had been up for 2 s. Either fault alone cost it nothing.
