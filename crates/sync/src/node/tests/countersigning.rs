@@ -271,3 +271,14 @@ fn a_countersignature_counts_again_if_its_state_is_certified_again_after_a_strik
     rig.vouch("12345", checkpoint(120, 1)).pass(ms(100)).takes(signed);
     assert_eq!(rig.node.checkpoints.countersigners(frame), seats("7"));
 }
+
+#[test]
+fn a_voter_that_takes_a_beat_for_two_frames_waits_no_longer() {
+    let beats = |heard| {
+        let mut rig = finish_without("7");
+        let is_due = |_: &i32| rig.pass(FRAME).listen(1, heard).accepts(forfeit("7"));
+        (1..UNSIGNED).find(is_due).unwrap()
+    };
+    assert!((MISSED / 2 - 2..=MISSED / 2 + 2).contains(&beats("123456")));
+    assert!((UNSIGNED / 2 - 2..=UNSIGNED / 2 + 2).contains(&beats("1234567")));
+}
