@@ -56,6 +56,8 @@ The first six were found by reading, and each has a test in `node/tests/counters
 In `finish-waits-for-a-seat-that-dies-twice` a peer gave up 9 s too soon, with the trial and at first here. The seat is back for 0.3 s, countersigns, and dies again. So no signature is awaited, but the finish still waits a window for any proof of a fork that it may bring.
 Version 6 had waited for its window too, and only that wait had earned patience. The wrong guess was that the new timer did not earn it. Now a beat of either wait earns what a frame would. The row passes on 20 seeds of 20.
 
+An absence that is made up to a seat does not include the time for which it had left. Otherwise the hung game of `no-quorum-beside-the-result`, which gives up its seat and is launched again, kept its place after 22 s away.
+
 ## A beat is not always a frame
 
 The timers first counted beats. A voter with a display of 30 Hz on one thread takes half as many, so its window took 20 s. In `paused-through-a-standstill` the quorum needed its vote, and a seat that had been away for 12 s kept its place.

@@ -30,7 +30,9 @@ pub fn is_awaited(facts: &Facts) -> bool {
 pub fn unreached(facts: &Facts) -> Option<Seats> {
     facts.simulation.finish().and(facts.checkpoints.certificate(facts.simulation.settled()))?;
     let deaf = facts.network.reporting(|seat, its| its.heard.without(seat).is_empty());
-    Some(deaf | Seats::ALL.filter(|seat| facts.attendance.witness().missed_for(seat) > 0))
+    let missed = Seats::ALL.filter(|seat| facts.attendance.witness().missed_for(seat) > 0);
+    // One that has given up its seat is not being kept from signing, and earns a later process no time.
+    Some((deaf | missed) - facts.leavers())
 }
 
 /// `None` until its game has come to the last frame.

@@ -282,3 +282,16 @@ fn a_voter_that_takes_a_beat_for_two_frames_waits_no_longer() {
     assert!((MISSED / 2 - 2..=MISSED / 2 + 2).contains(&beats("123456")));
     assert!((UNSIGNED / 2 - 2..=UNSIGNED / 2 + 2).contains(&beats("1234567")));
 }
+
+#[test]
+fn the_time_for_which_a_seat_had_left_is_not_made_up_to_it() {
+    let is_overdue = |need| {
+        let mut rig = finish_without("7");
+        rig.report("7", |its| its.need = need).listen(400, "123456");
+        for _ in 400..UNSIGNED {
+            rig.report("7", |its| its.heard = seats("01")).listen(1, "123456");
+        }
+        rig.accepts(forfeit("7"))
+    };
+    assert_eq!([Need::Inputs, Need::Leave].map(is_overdue), [false, true]);
+}
