@@ -83,6 +83,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [audit](audit.md), [mutants](mutants.md) | A second checker, and what the tests catch. |
 | [attacks-on-version-5](attacks-on-version-5.md), [second-reading-of-version-5](second-reading-of-version-5.md) | Attacks on that version, and a reading of its changes. |
 | [second-reading-of-the-audit](second-reading-of-the-audit.md) | The audit on a loaded machine, and attacks on the time-out and the cup. |
+| [attacks-on-version-7](attacks-on-version-7.md) | Attacks on the countersignature, on admissions beside holders, and on the races of version 6. |
 | [attacks-on-holders](attacks-on-holders.md) | The same for holders and drops. |
 | [attacks-on-kept-frames-and-queues](attacks-on-kept-frames-and-queues.md) | The same for what a strike keeps, lost prevotes and the longer extra delay. |
 | [promises-on-earlier-versions](promises-on-earlier-versions.md), [promises-on-version-5](promises-on-version-5.md), [promises-with-holders](promises-with-holders.md), [promises-after-the-last-mends](promises-after-the-last-mends.md) | Real processes under faults, held to each promise. |

@@ -16,3 +16,46 @@ The wait ran from the certificate, on the assumption that the seat could sign fr
 | **make up an absence once the seat is back, a window at most** | Built. A seat that stays away costs no more, and a liar that is out can add a window. |
 
 The rows `back-in-time-in-a-long-hitch` and `deaf-until-a-long-hitch` each failed on 4 seeds of 4, and pass on 20 of 20. The model has the hitch, and a mutant for each half of the rule.
+
+## Two restarts beside a late input
+
+One seat is cut off for up to 1.5 s, another restarts meanwhile, and one or two more restart 0.6 to 2.5 s apart. If the first to die had yet to sign its verdict on the late input, nobody can decide its last frames.
+Its admission [wanted words](bugs/W314-two-restarts-undo-frames.md#beside-holders) on those, and so waited for a strike. The next restart came first. Some such races lost their result on 8 seeds of 8, and on none with version 6.
+
+| 627 drawn races of 3 to 8 seats | no result |
+|---|--:|
+| version 6 | 39 |
+| a witness gives its word | 58 |
+| or acknowledges every cell, unchecked | 42 |
+| **or acknowledges every cell, by a print that agrees, and knows no naming** | 44 |
+
+The last is built, since it is just what a holder must do. None of the 627 broke a promise with it. The row `a-late-input-and-two-restarts` has the race.
+The model's claim had to change: a witness has decided the frame, or holds all its cells if it has no drop. It is now made of every settled frame, and not only the last. With the model's usual reach of two frames for an acknowledgement no mutant of this rule broke anything, so it runs with the real reach too.
+
+What is left is the price of holders. After a cut the admission waits a round trip for the others to acknowledge that seat's cells, and after a naming it waits for the strike.
+Among five at 120 ms, with restarts 0.86 s apart beside a cut, that loses 6 results of 6 which version 6 has, and which the unchecked variant had in its one run. A new process takes over what is acknowledged after a naming too, so to count that should be safe. It was not tried by itself.
+
+## Two finds in a mend for full lines
+
+- **Liars could force votes through a full line.** Any vote on a frame between checkpoints was taken for one on the last frame, and a liar has eight places for those. Beside five of twelve who `churn`, the victim's upload went from 1,830 to 2,700 kbit/s, and the time out from 15 to 30%. Only the peer's own last frame counts now.
+- **A strike took a countersignature back for good.** If the same state was certified again, the seat signed the same bytes, which gossip had already. That was found by reading, and has a unit test. No race has shown it.
+
+## What held
+
+| tried | races | outcome |
+|---|--:|---|
+| One seat away across the finish, gone, hung, slow or quitting, and mostly a second fault or one of 26 lies. 2 to 12 seats, every finality, no input delay, big states, displays | 1,500 | No seat that was gone kept its place, none that was back in time was removed, and no two results. The checker failed two, as it does with version 6: [R22](bugs/R22-new-process-may-not-halt.md) and [R8](bugs/R8-steady-seat-put-out.md), by their looks. |
+| One seat away twice, each time for under 9 s, with thin lines, slow physics and big states | 400 | Nobody was removed. |
+| A hung game beside rivals that die, quit, hang, diverge or vote wrongly at the line, 4 to 12 seats | 90 | It is last wherever there is a result, and no result is lost that version 6 has. |
+| Lies about holdings and halts, forks, and leaves beside a fault | 873 | No promise broken, and no result lost that version 6 has. |
+| Races saved by version 6, with strikes, leavers, no-shows and removals, given to `replay` and `verify` of both | 360 | The same status and output, but for a note on the version. 322 had a result, 117 of those a removal. |
+
+By reading: a countersignature takes one slot a seat, is signed for its race, and counts only with a certified state. A liar can't pick the rules, since the version is in every signature and in the `SETUP`, and a replay holds its conditions to its log.
+
+## Seen, and within the rules
+
+- A game that hangs for 15 s and is back within a window of the finish keeps the place of a kart that coasted over the line. In version 6 it mostly did.
+- A player who is back from a cut and quits within 0.2 s, before it has caught up, is last. Version 6 kept its place.
+- A seat that quits while out makes the result wait for its window, 10 s where version 6 took 3. Among three, a restart as that ends costs the result ([R3](bugs/R3-polite-leave-costs-the-result.md)): at 1 of 16 moments, and at 3 in version 6.
+
+Nothing was run as real processes. Spectators and unranked finishes were only read.

@@ -22,6 +22,9 @@ That alone stopped two races for good (`restarts-one-at-a-time`, `a-restart-besi
 The bound is now the least of those ends, each by the most that this peer holds or any fresh report does (`may_have_stood_on_holders`). A liar can understate its own end only if no other holder of its cell is heard.
 To wait 2 s for a standstill instead was not built: the first of those races leaves half a second.
 
+Words were still too much to ask. If the dead seat's verdict on a late input dies with it, nobody can decide its last frames, and the admission waited for a strike. A second restart in that time cost the result.
+A new process takes over acknowledged cells as it does words, so a member that acknowledges every racer's cell that far, as the voter holds it, is a witness too. [The attacks](../attacks-on-version-7.md#two-restarts-beside-a-late-input) have the numbers.
+
 ## What is left
 While the last life is still heard, one witness does. Its word goes on, so far members never caught up with it, and no admission came.
 The rule does not wait if new processes make up the quorum, since their word may never come. At first it did not wait for leavers either, whose games may have hung. That now holds only for a leaver that has the cells, and still no word on them.

@@ -30,6 +30,10 @@ fn an_admission_waits_for_witnesses_of_words_and_of_holders() {
     for (design, seats) in iproduct!([Design::on_words, Design::on_holders], 3..=MAX_SEATS) {
         replace(design(seats), 0..300).assert_sound(&[Witnessed]);
     }
+    // Only so does an acknowledgement reach a frame whose verdicts are signed, from a word before it.
+    for (seats, runs) in [(3, 20_000), (4, 3000), (5, 1000), (8, 300)] {
+        replace(Design::on_holders(seats).at_full_scale(), 0..runs).assert_sound(&[Witnessed]);
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub enum Claim {
     /// No honest game is given a frame otherwise than any was before. That is so on any network against one liar, from four
     /// seats up, and against more unless they and the seats that are out are over half of the members.
     SettledIsFinal,
-    /// When a seat's process is replaced, every quorum has another member that has decided the settled frames with its inputs.
+    /// When a seat's process is replaced, every quorum has another member that has decided the settled frames with its inputs, or holds all cells of those with no drop.
     FramesHaveWitnesses,
     /// An input is dropped only if every honest juror lacked it, but for one on a jury that is more than a quorum.
     HadCounts,

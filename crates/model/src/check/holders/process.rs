@@ -261,7 +261,7 @@ impl Process {
     }
 
     /// Those of them whose words it has decided alike, each with that frame.
-    fn agreeing<'a>(&'a self, public: &'a Public) -> impl Iterator<Item = (&'a Report, Frame)> {
+    pub fn agreeing<'a>(&'a self, public: &'a Public) -> impl Iterator<Item = (&'a Report, Frame)> {
         self.words(public).filter_map(|its| {
             let (frame, digest) = its.word?;
             (self.at(frame)?.digest() == digest).then_some((its, frame))

@@ -75,8 +75,16 @@ impl Process {
             (&self.log(public).lineup, self.present(public).last_counted(seat).0);
         let stood =
             self.may_stand_on_holders(public, seat, since).map_or(counted, |it| it.max(counted));
+        let racing = self.present(public).active();
         let words = self.words(public).filter(|its| its.word.is_some_and(|it| it.0 >= stood));
-        let witnesses: Seats = words.map(|its| its.by.0).chain([self.seat]).collect();
+        let holders = self.agreeing(public).filter(|&(its, word)| {
+            let has = |of| its.acknowledged[of].is_some_and(|it| it.1 >= stood);
+            let is_alike = !its.is_stopped && self.prints_alike(public, its, word);
+            let has_all = is_alike && racing.iter().all(has);
+            word >= counted && if keeps("one_cell_makes_a_witness") { has_all } else { has(seat) }
+        });
+        let witnesses = words.chain(holders.map(|it| it.0)).map(|its| its.by.0);
+        let witnesses: Seats = witnesses.chain([self.seat]).collect();
         let witnesses = (witnesses | public.obliging) & lineup.members().without(seat);
         let too_few =
             if keeps("one_witness_will_do") { lineup.members().len() - lineup.quorum() } else { 1 };

@@ -502,10 +502,16 @@ impl World {
             self.is_voter(it) && it.heir.is_past && it.has_witnesses(public, seat, since)
         };
         let is_carried = self.carries(others.clone().filter(votes).count());
-        let last = self.settled.iter().rposition(|it| it.counted.contains(seat));
-        if let Some(last) = last.filter(|_| is_carried && self.opening.liars.is_empty()) {
-            let witnesses: Seats =
-                others.filter(|it| it.frame() > BASE + last as i32).map(|it| it.seat).collect();
+        let is_owed = is_carried && self.opening.liars.is_empty();
+        let frames = self.settled.iter().zip(1..);
+        for (settled, nth) in frames.filter(|it| is_owed && it.0.counted.contains(seat)) {
+            // No strike undoes a frame with no drop whose cells a halt holds.
+            let has_it = |it: &&Process| {
+                let has = |of| it.follows(public, &it.present(public), of).1 >= BASE + nth;
+                it.frame() >= BASE + nth
+                    || settled.counted == settled.played && settled.counted.iter().all(has)
+            };
+            let witnesses: Seats = others.clone().filter(has_it).map(|it| it.seat).collect();
             let witnesses = witnesses & lineup.members();
             self.run.require(
                 Claim::FramesHaveWitnesses,
