@@ -65,6 +65,8 @@ pub enum Demand {
     AtMost(Figure, f64),
     /// Every honest process that is not killed has ended, so many seconds after the launch.
     OverWithin(u64),
+    /// This seat's player has left, and its process is gone so many seconds after the launch.
+    LeftWithin(usize, u64),
     /// This seat's replay confirms any result that it has.
     Replays(usize),
     /// The checker finds nothing.
@@ -199,6 +201,14 @@ impl Demand {
                         || race.trace(seat).last().is_some_and(|it| it.t > seconds * 1_000_000)
                 };
                 honest.iter().find(is_late).map(|seat| format!("seat {seat} {}", race.end_of(seat)))
+            }
+            Demand::LeftWithin(it, seconds) => {
+                let has_left = race.trace(seat(it)).last().is_some_and(|line| {
+                    line.t <= seconds * 1_000_000
+                        && matches!(&line.entry, Entry::End(end) if end.outcome == skidline_lab::trace::Outcome::Left)
+                });
+                (!has_left || !(race.finished.hung & honest).is_empty())
+                    .then(|| format!("seat {it} {}", race.end_of(seat(it))))
             }
             Demand::Replays(it) => {
                 let record = &race.finished.record;

@@ -431,7 +431,7 @@ pub const ROWS: &[Row] = &[
     row("R48", "a-slow-display-is-told-late", &[ToldWho(0)]),
     row("R48", "games-hang-just-before-the-finish", &[ToldWho(0)]),
     row("R82", "duellist-leaves-after-the-window", &[OverWithin(18)]),
-    row("R82", "duellist-leaves-a-rival-that-restarted", &[OverWithin(18)]),
+    row("R82", "duellist-leaves-a-rival-that-restarted", &[LeftWithin(0, 18)]),
     row("R82", "duellist-leaves-before-its-rival-wakes", &[RecordsFrom(120, 120)]),
     row("R60", "restart-late-in-a-standstill", &[RecordsFrom(1200, 1500)]),
     row("R31", "straggler-completes-old-complaints", &[]),
