@@ -58,6 +58,8 @@ Version 6 had waited for its window too, and only that wait had earned patience.
 
 An absence that is made up to a seat does not include the time for which it had left. Otherwise the hung game of `no-quorum-beside-the-result`, which gives up its seat and is launched again, kept its place after 22 s away.
 
+A player who quit 45 ms before its own screen had the last frame was last, on 1 seed of 20 of `unheard-and-quits-after-the-finish`. Version 6 had dated that by the frames decided, and so does this now, for a second after the last.
+
 ## A beat is not always a frame
 
 The timers first counted beats. A voter with a display of 30 Hz on one thread takes half as many, so its window took 20 s. In `paused-through-a-standstill` the quorum needed its vote, and a seat that had been away for 12 s kept its place.

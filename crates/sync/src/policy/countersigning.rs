@@ -1,7 +1,7 @@
 //! When this peer countersigns, and what it knows of the [`Absentees`] at the finish.
 
 use super::{Facts, giving_up, player};
-use crate::finish::absentees::{Absentees, awaited};
+use crate::finish::absentees::Absentees;
 use crate::protocol::checkpoint::{Checkpoint, Countersign};
 use crate::{PerSeat, Seats};
 
@@ -18,12 +18,6 @@ pub fn due(facts: &Facts) -> Option<Countersign> {
         && !player::reports_leaving(facts)
         && facts.finish.ending().is_none();
     is_due.then_some(Countersign { frame, state })
-}
-
-/// Whether its game has come to the last frame, and this seat must countersign that.
-pub fn is_awaited(facts: &Facts) -> bool {
-    let last = facts.simulation.finish().and(facts.history().at(facts.simulation.settled()));
-    last.is_some_and(|it| awaited(it, facts.simulation.crossed()).contains(facts.me))
 }
 
 /// The seats that are unheard or hear nobody, once its game has come to the last frame and anyone can countersign that.

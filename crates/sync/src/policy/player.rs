@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use super::Facts;
 use crate::base::{Few, sorted};
+use crate::finish::absentees::awaited;
 use crate::network::link::Link;
 use crate::protocol::packet::{Need, Report};
 use crate::protocol::roll::SeatState;
-use crate::tuning::RUN_OUT;
+use crate::tuning::{CLOCK_LEAD, RUN_OUT};
 use crate::{Frame, Seat, Seats};
 
 /// Whether its game has been away for so long that this peer waits for it no more.
@@ -45,8 +46,22 @@ pub fn reports_leaving(facts: &Facts) -> bool {
         SeatState::Suspended { since } if crossed >= Some(since))
         || roll.left(facts.me).is_none()
             && roll.idle_since(facts.me).is_some_and(|it| crossed >= Some(it))
-        || facts.finish.sat_out_the_finish();
+        || facts.finish.sat_out_the_finish()
+        || has_just_outstayed_the_finish(facts);
     facts.finish.leaving_since().is_some() && (!has_place_to_lose || has_game_hung(facts))
+}
+
+/// Whether its seat must countersign the last frame, and its player left once that was decided, a moment before its screen had it.
+fn has_just_outstayed_the_finish(facts: &Facts) -> bool {
+    let last = facts.simulation.settled();
+    let is_just_after = |at| (last..last + CLOCK_LEAD).contains(&at);
+    facts.attendance.leave_heard_at(facts.me).is_some_and(is_just_after) && must_countersign(facts)
+}
+
+/// Whether its game has come to the last frame, and this seat must countersign that.
+pub fn must_countersign(facts: &Facts) -> bool {
+    let last = facts.simulation.finish().and(facts.history().at(facts.simulation.settled()));
+    last.is_some_and(|it| awaited(it, facts.simulation.crossed()).contains(facts.me))
 }
 
 /// Whether a leaver's marks say so. One that has just crossed the line stays a member through a short

@@ -295,3 +295,16 @@ fn the_time_for_which_a_seat_had_left_is_not_made_up_to_it() {
     };
     assert_eq!([Need::Inputs, Need::Leave].map(is_overdue), [false, true]);
 }
+
+#[test]
+fn a_player_who_leaves_once_the_last_frame_is_decided_need_not_have_seen_it() {
+    let signs = |decided| {
+        let mut rig = Rig::without("0", FINISH - 100);
+        rig.race_to(FINISH - 5).hold("1234567", decided + 2);
+        assert_eq!(rig.node.attendance.history().frame().0 >= FINISH, decided > FINISH);
+        rig.node.leave();
+        rig.node.note_leavers();
+        rig.race_to(FINISH).certify("1234567").refresh().has_countersigned(FINISH)
+    };
+    assert_eq!([FINISH - 4, FINISH + 4].map(signs), [false, true]);
+}
