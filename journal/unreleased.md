@@ -1,19 +1,22 @@
-# The work that was not released
+# The work that is only in the history
 
-`f667d6cb` holds work that came after `5b4cea25`, and the next commit takes it out again. It has release on holders, drops by all jurors but one, ICE and TURN as a transport, parties, big states,
-the league at scale with its deployment, and a new manual. Nearly all is features and speed, and every listed bug was found without it.
+`f667d6cb` holds work that came after `5b4cea25` and was never released. Most of it is [in version 7](join/README.md). The league at scale is not, and its pages here describe code that the tree lacks.
 
-It failed the gate three times. By what is left of those runs, the causes were an abort in QUIC's library, the audit's self-test, and a step that is not known:
-the third excerpt shows only tests that passed ([C511](bugs/C511-the-gate-hid-its-failures.md)). The commit is a recovered working tree, and has not been built.
+| what | where it is in `f667d6cb` | its pages |
+|---|---|---|
+| Lean tables, modes and seasons | `crates/league` | [lean-tables](lean-tables.md) |
+| A queue on every copy, and races among near players | `crates/league`, `crates/league-client` | [league-at-scale](league-at-scale.md), [league-at-its-peak](league-at-its-peak.md), [near-races](near-races.md), [checks-in-a-race](checks-in-a-race.md) |
+| A player's part in a league as one library, also in C, C#, Bevy and a tab | `crates/ranked`, the bindings, `crates/page` | [member](member.md) |
+| A league's own relays, and its races over ICE | `crates/league`, `crates/online` | [transports](transports.md#how-a-leagues-seats-meet) |
+| A whole league on Debian's programs | `deploy`, `.ci/stack` | [deploying](deploying.md) |
 
-## Its bugs that 5b4cea25 has too
+[The league's promises](promises-of-the-league.md) and [where the time goes](where-the-time-goes.md) were measured on that code.
 
-[The list of bugs](bugs/README.md) has each.
+## Why it was left out
 
-| state here | bugs |
-|---|---|
-| fixed | D202, D400, D84, D58's held call, D72, R80, C513, and R81 for a fetch of under a minute |
-| open, with a fix there | W46 and W47, which change the roll. R48, R82, R90, R327, R331, D333, D47's lone host, and parts of R7, R8, R10 and W24 that go with holders |
-| open there too | More races of R8, R10 and C4, which are now in `crates/lab/tests/bugs/known_issues.rs` |
+It replaced migrations 4 to 6, so it opens no league that was released. Its tables, its queue and `ranked` were also written without the fixes of version 6 to receipts, hearings, calls and locks, and most of those are lost with no conflict.
+Its parts need one another, and a migration can't be taken back, so it lands only whole.
 
-Its 35 new scenarios of faults were each run on three seeds of `5b4cea25`. Three need settings that it refuses, and `sim` flagged 12. Its pages were searched, and not all read.
+## Bringing it back
+
+`cba8ee36` put its files back to the release's. `git diff cba8ee36 cba8ee36~ -- PATHS | git apply -3` brings them back with their conflicts. What other files had of it was taken out by the commits whose subject starts with "Leave out", each of which can be reverted.

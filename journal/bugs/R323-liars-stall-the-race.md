@@ -12,7 +12,7 @@ A stall is charged only if a quorum has waited, and rounds of voting grow longer
 No fix was tried. [budgets](../budgets.md) argues that being late for a few has none.
 
 ## Tests
-`two_liars_do_not_freeze_the_race_at_will` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
+`two_liars_do_not_freeze_the_race_at_will` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail. Since one juror can be outvoted its race has three liars. What two can still do among eight has not been measured.
 
 ## Cost
 None.

@@ -9,7 +9,7 @@ Eight seats restarted in turn across the world. In one order there was no result
 A vote on an admission splits with one on a record. Two splits running take so long that half of the seats have no vote.
 
 ## What was done
-[The unreleased work](../unreleased.md) frees a prevote that has surely lost. [Brought over](../data/lost-prevote.patch), it gives a result on 60 seeds of 60. The models hold, and catch its three mutants.
+`f667d6cb` frees a prevote that has surely lost. [Brought over](../data/lost-prevote.patch), it gives a result on 60 seeds of 60. The models hold, and catch its three mutants.
 But the leavers of `leavers_hand_the_race_over_to_suspended_seats_that_are_still_heard` then stay for 20.2 s, where 20 s are allowed. That is not traced, so it was left out.
 On later code that test passes with the patch. Without it those leavers stay for 17.6 to 17.8 s on 8 seeds, so the 20.2 s were some one delay of over 2 s that another timing now misses. That is no mend.
 

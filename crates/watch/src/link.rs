@@ -8,7 +8,7 @@ use skidline_sync::{Hash, PROTOCOL_VERSION, Roster};
 
 use crate::Address;
 
-/// Which race to watch, and whom to ask first: `PAGE#watch=RACE,protocol6,FEED,FEED,KEY=VALUE`.
+/// Which race to watch, and whom to ask first: `PAGE#watch=RACE,protocol7,FEED,FEED,KEY=VALUE`.
 ///
 /// Of all this a spectator trusts only the hash. No part of it needs quoting in a shell.
 #[derive(Clone, Debug, PartialEq, Eq)]

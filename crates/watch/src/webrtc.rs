@@ -45,7 +45,7 @@ pub struct Venue {
     pub room: String,
 }
 
-/// A link to whatever race a player is in: `PAGE#follow=KEY,protocol6,room=ROOM`. It can be shared before there is a roster.
+/// A link to whatever race a player is in: `PAGE#follow=KEY,protocol7,room=ROOM`. It can be shared before there is a roster.
 ///
 /// Whoever follows it trusts that player to name the roster, and for nothing else.
 #[derive(Clone, Debug, PartialEq, Eq)]
