@@ -44,6 +44,8 @@ The test of a relay that throttles (`2a13b004`) loses two datagrams in five by s
 | Browsers, strangers and worlds ask for a delay of 6 | That was the default. `fitted` has the new one |
 | A hidden fork is known by an honest vote to void (`1f6a20dc`) | No honest seat votes so without a proof, and the race must be void as before |
 | The model's finish allows a second window to a seat that lies (`432a6620`) | The rule changed so. A new mutant holds that bound, and another the time that is made up |
+| A duellist's row demands `LeftWithin` (`aa988b92`) | The other process is killed, so the demand was never meant for it. The leaver must now also end as having left |
+| The model's witness may hold all cells of a frame with no drop, and need not have decided it (`7b661bf0`) | The claim changed with the rule. It asks less of a witness, but of every settled frame, and a new mutant holds "all". That such a witness keeps the frame through more restarts is argued, and no run shows it |
 | Heavy loss fails on any panic (`73f3323d`); a league's placings in any order (`79a92115`); new words (`4d0fec9a`); `into_setup` (`f52df02c`) | The first is stricter. The rest demand the same facts |
 
 ## Tests that are gone
@@ -77,6 +79,8 @@ Its seven other names, and two strangers' tests, were renamed or replaced by the
 | `a-clumpy-line-among-twelve` | a seat stays out too long | **0 of 100** | **10 of 100** |
 | `two-of-twelve-restart`, and `…-at-the-start` | a steady seat takes a longer delay | 4 and 3 of 12 | not run |
 | `one-of-four-stops-as-another-is-let-in` | no result | 4 of 12 | not run |
-MORE
+| `a-cut-as-three-are-let-in` | no result | 25 of 30 | 0 of the first 30 |
+| `away-while-restarts-stop-the-finish` | a seat that was dead for 16 s of a standstill is not removed | no result in all 30 | **10 of 30**, and no result in the rest |
 
 So the first three are regressions, and are not mended. They were found by searching the new rules, which favours the release: it has races that only it fails.
+The last is [X8](bugs/X-no-fix.md), which the release has too. But in this race the release gave no answer, and version 7 can give a wrong one.
