@@ -115,7 +115,12 @@ export async function lateProof() {
   const file = new URL("locker.js", tab.page.url()).href;
   await tab.away(async () => {
     await tab.page.goto(file);
-    await tab.page.evaluate(() => Object.entries(sessionStorage).forEach(([name, it]) => sessionStorage.setItem(name, it.replace('"proof":null', '"proof":"two inputs"'))));
+    // It is dated as any change is, since a host's locker has a copy in the database, and the newer one wins.
+    await tab.page.evaluate(() => {
+      for (const [name, it] of Object.entries(sessionStorage)) {
+        sessionStorage.setItem(name, name.endsWith("/at") ? Date.now() : it.replace('"proof":null', '"proof":"two inputs"'));
+      }
+    });
   });
   await tab.reaches("over");
   assert.equal(await tab.save("proof"), "two inputs");
