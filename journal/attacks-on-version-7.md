@@ -33,7 +33,7 @@ The last is built, since it is just what a holder must do. None of the 627 broke
 The model's claim had to change: a witness has decided the frame, or holds all its cells if it has no drop. It is now made of every settled frame, and not only the last. With the model's usual reach of two frames for an acknowledgement no mutant of this rule broke anything, so it runs with the real reach too.
 
 What is left is the price of holders. After a cut the admission waits a round trip for the others to acknowledge that seat's cells, and after a naming it waits for the strike.
-Among five at 120 ms, with restarts 0.86 s apart beside a cut, that loses 6 results of 6 which version 6 has, and which the unchecked variant had in its one run. A new process takes over what is acknowledged after a naming too, so to count that should be safe. It was not tried by itself.
+Among five at 120 ms, with restarts 0.86 s apart beside a cut, that loses 6 results of 6 which version 6 has, and which the unchecked variant had in its one run. A new process takes over what is acknowledged after a naming too, so to count that should be safe. It was not tried by itself. The races are in [data/attacks-on-version-7](data/attacks-on-version-7).
 
 ## Two finds in a mend for full lines
 

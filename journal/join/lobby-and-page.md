@@ -42,7 +42,9 @@ Eight were found on `f667d6cb`. The release had mended two: the guest whose host
 | Names are narrow | Times left their rows | A name is cut short, or set smaller in the picture |
 
 **Not mended.** The rival of one who reloads in a duel still sees the countdown, and so do two of three who reload at once. A native window's result tells of no open lobby.
-A native host runs its party only in its lobby, so its reloaded guests have no chat until then. A player who leaves or is removed sees no ranking.
+A native host runs its party only in its lobby, so its reloaded guests have no chat until then. A player who leaves or is removed sees no ranking. A race of 30 s shows "LAP 2/2" from its fifth second, and an empty replay is blamed on a missing roster.
 
 ## What failed
 The first `hidden_swap` searched all of the socket's messages for an address, and found the tab's own in the TURN login that the server makes for it.
+
+`late_proof` plants its proof in the session's storage. Once a host's locker had a copy in the database on its result, that copy won whenever it was dated a millisecond later: in the first whole gate, and in 12 runs of 12 on four busy cores. The test now dates what it plants, and passes 12 of 12 there.
