@@ -45,6 +45,12 @@ Its first form also took a cut for absence. That flagged `unheard-and-quits-afte
 
 `search --endings` draws such races. A test holds some to their draw alone, with no checker: the seat that is gone is removed, and the one that is back is not.
 
+## A loner's delay after an upload
+
+Race 140 of the responsive search lost six inputs of a far seat, which gave up its delay for one beat just after its return (`loner-gives-up-its-delay-as-it-returns`, 3 seeds of 12).
+To keep all of the delay mended that, but left a near seat with 8 frames for seconds after an upload. To keep the most that its distance had lately asked for did too, since a seat that is out takes its queue for distance.
+It now keeps what its distance asked for when it last raced on a clear line.
+
 ## Two groups of clocks in a bare quorum
 
 Race 492 of the search put a steady seat out 2.6 s after a cut had healed (`clocks-apart-in-a-bare-quorum`). Of seven members two were out. In a one-way cut three clocks had run on, and two had stood.
