@@ -573,7 +573,7 @@ async def a_guest_that_crashes_in_the_lobby_and_is_back_under_a_new_name_counts_
 @test
 async def a_guest_waits_for_its_last_process_to_die():
     ticket, guest = await a_racing_guest()
-    guest.send_signal(signal.SIGSTOP)
+    guest.freeze()
     # And takes no seat meanwhile that died long ago on its machine.
     [own] = OUT.glob("guest/*/guest-1")
     for file in (shutil.copytree(own, own.with_name("guest-2")) / "heat-1").iterdir():
@@ -599,8 +599,7 @@ async def a_launch_with_a_copy_of_the_folder_gives_way_to_the_guest_that_races()
 @test
 async def a_guest_waits_for_a_last_process_that_had_no_card():
     ticket, guest = await a_racing_guest()
-    guest.send_signal(signal.SIGSTOP)
-    await until("it has stopped", lambda: ") T " in open(f"/proc/{guest.pid}/stat").read())
+    guest.freeze()
     shutil.rmtree(*OUT.glob("guest/*/guest-1/heat-1"))
     again = Program("again", *guest.args)
     await again.says("Looking for the host|without you")

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -63,6 +64,11 @@ class Program(subprocess.Popen):
     def press_enter(self):
         self.stdin.write(b"\n")
         self.stdin.flush()
+
+    def freeze(self) -> None:
+        """Returns once every thread has stopped, so that its files no longer change."""
+        self.send_signal(signal.SIGSTOP)
+        os.waitpid(self.pid, os.WUNTRACED)
 
     def crash(self):
         self.kill()
