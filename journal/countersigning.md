@@ -82,19 +82,19 @@ Only the last votes made a difference that these counts show. To push them to ev
 
 ## On fresh seeds
 
-Version 6 and commit `1f6a20dc` ran the same 3,018 draws of the trial's kind, on a seed that nothing had been tuned to. Each was judged by its draw and its signed result, and not by the checker.
-The aim was 6,000, on the last code. That run was cut short for the machine, and four small changes to the rules came after it.
+Version 6 and commit `27e72b3a` ran the same 6,000 draws of the trial's kind, on a seed that nothing had been tuned to. Each was judged by its draw and its signed result, and not by the checker.
 
 | | races | wrong: version 6, now | no result: version 6, now | last frame to result, median and worst: version 6 | now |
 |---|--:|--:|--:|---|---|
-| a game hangs | 1,518 | 310, **0** | 17, 18 | 10.5 and 14.0 s | 11.8 and 17.5 |
-| a player dies | 762 | 89, **0** | 75, 75 | 6.1 and 10.3 s | 5.6 and 9.9 |
-| back in time | 738 | 0, 0 | 16, 16 | 3.1 and 10.1 s | 3.0 and 9.7 |
+| a game hangs | 3,039 | 599, **0** | 35, 35 | 10.5 and 14.0 s | 11.8 and 19.1 |
+| a player dies | 1,465 | 160, **0** | 154, 152 | 6.1 and 10.3 s | 5.6 and 9.9 |
+| back in time | 1,496 | 0, 0 | 24, 24 | 3.0 and 10.1 s | 3.0 and 9.7 |
 
-So one more race has no result, where the aim was none. It is a hung game and a restart among three. By reading that is [R842](bugs/R842-a-hang-and-a-restart.md), which the longer wait gives a second more in which to happen.
+Three races gained a result, and one lost it: a hung game and a restart among three. By reading that is [R842](bugs/R842-a-hang-and-a-restart.md), which the longer wait gives a second more in which to happen.
+The first 3,018 of these draws had also run on `1f6a20dc`, four small changes earlier, with no wrong place, and 109 races without a result against 108.
 With no fault, 20 races of eight at 70 ms waited 420 ms for the result at the median, and 423 ms in version 6.
 
-The seven new rows of W46, R271 and R1005 also ran twice each as real processes, on that commit. The seat that was gone was removed in each, and the one that was back in time with a big state was not. [The checker](join/checker-and-tables.md#a-checker-that-sees-a-wrong-place) now flags a wrong place.
+The seven new rows of W46, R271 and R1005 also ran twice each as real processes, on `1f6a20dc`. The seat that was gone was removed in each, and the one that was back in time with a big state was not. [The checker](join/checker-and-tables.md#a-checker-that-sees-a-wrong-place) now flags a wrong place.
 
 ## What it costs
 

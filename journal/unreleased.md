@@ -19,4 +19,12 @@ Its parts need one another, and a migration can't be taken back, so it lands onl
 
 ## Bringing it back
 
+**Start from `df87b059`.** It has all of this joined to `27e72b3a`, with the fixes of version 6 and a migration from every release. It is in the history and not in the tree, so a merge brings nothing. This does:
+
+```sh
+git diff --binary 27e72b3a df87b059 | git apply -3
+```
+
+Its `journal/join/league.md` says what has been tested and what is left. The service's tests pass on both databases, and the saved leagues open whole. The load, the stack, the page, the NAT worlds, the rig and the old reproducers have not run on it, and nothing is measured.
+
 `cba8ee36` put its files back to the release's. `git diff cba8ee36 cba8ee36~ -- PATHS | git apply -3` brings them back with their conflicts. What other files had of it was taken out by the commits whose subject starts with "Leave out", each of which can be reverted.
