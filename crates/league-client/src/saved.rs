@@ -9,12 +9,26 @@ use std::thread::{Builder, JoinHandle};
 use std::time::Duration;
 use std::{fs, io};
 
+<<<<<<< HEAD
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use skidline_net::{DataFolder, RaceFile, if_there, unless_stuck, write_durably};
 use skidline_sync::{Bytes, PublicKey};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use skidline_net::{DataFolder, unless_stuck, write_durably};
+use skidline_sync::{Bytes, PublicKey};
+=======
+use skidline_net::{DataFolder, unless_stuck, write_durably};
+use skidline_sync::{Bytes, PublicKey, SecretKey};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
+<<<<<<< HEAD
 use crate::{Error, Link, LinkKind, PaperKind, Receipt, Signed};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use crate::{Error, PaperKind, Receipt, Signed};
+=======
+use crate::{Client, Error, PaperKind, Receipt, Signed};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 const DISK_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -22,8 +36,8 @@ const DISK_PATIENCE: Duration = Duration::from_secs(4);
 pub struct Paper {
     path: PathBuf,
     id: Bytes<32>,
-    pub(crate) kind: PaperKind,
-    pub(crate) file: Vec<u8>,
+    kind: PaperKind,
+    file: Vec<u8>,
 }
 
 impl Paper {
@@ -54,11 +68,7 @@ impl Paper {
             RaceFile::Result => PaperKind::Result,
             RaceFile::Abandonment => PaperKind::Abandonment,
             RaceFile::Proof => PaperKind::Proof,
-            RaceFile::Replay
-            | RaceFile::Rulings
-            | RaceFile::Divergence
-            | RaceFile::Holdup
-            | RaceFile::Trace => return None,
+            RaceFile::Replay | RaceFile::Rulings | RaceFile::Divergence => return None,
         };
         Some(Paper { id: kind.id(&file)?, path, kind, file })
     }
@@ -120,9 +130,17 @@ impl Paper {
         read_json(&self.receipt_path()).ok()?.filter(is_its)
     }
 
+<<<<<<< HEAD
     /// Stores `receipt` beside it.
     pub fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
         write_json(self.receipt_path(), receipt)
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    pub(crate) fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
+        write_signed(self.receipt_path(), receipt)
+=======
+    fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
+        write_signed(self.receipt_path(), receipt)
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     fn receipt_path(&self) -> PathBuf {
@@ -133,6 +151,7 @@ impl Paper {
     }
 }
 
+<<<<<<< HEAD
 /// The saved papers of this race, in a folder that may have been used again since.
 pub(crate) fn papers_of_race(data: &DataFolder, race: &str) -> Vec<Result<Paper, Error>> {
     let home = match data.of_race(race) {
@@ -143,6 +162,63 @@ pub(crate) fn papers_of_race(data: &DataFolder, race: &str) -> Vec<Result<Paper,
     // What is there is another race's, unless it is too damaged to say.
     if home.is_none() && papers.is_empty() {
         papers.extend(Paper::read(data).err().map(Err));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+fn kind(path: &Path) -> Option<PaperKind> {
+    let is_its = |kind: &PaperKind| path.file_stem().is_some_and(|it| it == kind.word());
+    [PaperKind::Result, PaperKind::Abandonment, PaperKind::Proof].into_iter().find(is_its)
+}
+
+/// Where the papers of this race are, in a folder that may have been used again since.
+pub(crate) fn folder_of_race(data: &DataFolder, race: &str) -> Result<Option<DataFolder>, Error> {
+    match data.of_race(race).map_err(|error| Error::Unreadable(Paper::path_in(data), error))? {
+        Some(its) => Ok(Some(its)),
+        // What is there is another race's, unless it is too damaged to say.
+        None => Paper::read(data).map(|_| None),
+=======
+impl Client {
+    /// Hands in the result that is in `data`, or else the record of abandonment, and then any proof of cheating.
+    /// It saves the signed receipt beside each, and gives the first. `None` if there is no paper.
+    pub async fn hand_in_saved(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        data: &DataFolder,
+    ) -> Result<Option<Receipt>, Error> {
+        let (its, mut first) = (folder_of_race(data, race)?, None);
+        for path in its.iter().flat_map(Paper::paths_in) {
+            let Some(paper) = Paper::at(&path)? else { continue };
+            first.get_or_insert(self.hand_in_paper(key, race, data, &paper).await?);
+        }
+        Ok(first)
+    }
+
+    /// Hands in one paper of a race whose call is in `data`, and saves the signed receipt beside it.
+    pub async fn hand_in_paper(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        data: &DataFolder,
+        paper: &Paper,
+    ) -> Result<Receipt, Error> {
+        let call = || saved_call(data, race);
+        let (receipt, signed) =
+            self.hand_in_called(key, race, paper.kind, &paper.file, call).await?;
+        paper.save_receipt(&signed).map(|()| receipt)
+    }
+}
+
+fn kind(path: &Path) -> Option<PaperKind> {
+    let is_its = |kind: &PaperKind| path.file_stem().is_some_and(|it| it == kind.word());
+    [PaperKind::Result, PaperKind::Abandonment, PaperKind::Proof].into_iter().find(is_its)
+}
+
+/// Where the papers of this race are, in a folder that may have been used again since.
+fn folder_of_race(data: &DataFolder, race: &str) -> Result<Option<DataFolder>, Error> {
+    match data.of_race(race).map_err(|error| Error::Unreadable(Paper::path_in(data), error))? {
+        Some(its) => Ok(Some(its)),
+        // What is there is another race's, unless it is too damaged to say.
+        None => Paper::read(data).map(|_| None),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
     papers
 }
@@ -163,10 +239,18 @@ pub(crate) fn save_call_among_others(
     write_call(named_call_path(data, race), call)
 }
 
+<<<<<<< HEAD
 /// By where each should be.
 fn unsaved_calls() -> MutexGuard<'static, BTreeMap<PathBuf, Signed>> {
     static CALLS: Mutex<BTreeMap<PathBuf, Signed>> = Mutex::new(BTreeMap::new());
     CALLS.lock().expect("nothing panics while it is held")
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Option<Signed> {
+    read_signed(&named_call_path(data, race)).or_else(|| read_signed(&call_path(data)))
+=======
+fn saved_call(data: &DataFolder, race: &str) -> Option<Signed> {
+    read_signed(&named_call_path(data, race)).or_else(|| read_signed(&call_path(data)))
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 fn write_call(path: PathBuf, call: &Signed) -> Result<(), Error> {

@@ -2,7 +2,8 @@
 //!
 //! So the statements and commits in a second hardly grow with the load. And a client that hangs up cancels nothing half done.
 
-use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -28,6 +29,7 @@ pub static BACK_ROOM: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("threads can be started")
 });
 
+<<<<<<< HEAD
 pub struct Batcher<Q, A>(mpsc::Sender<Asked<Q, A>>);
 
 type Asked<Q, A> = ((Q, oneshot::Sender<A>), By);
@@ -40,6 +42,19 @@ pub enum By {
     Check,
     /// A chore or nobody. Its failure turns no player away.
     League,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+pub struct Batcher<Q, A>(mpsc::Sender<(Q, oneshot::Sender<A>)>);
+=======
+/// So many are enough to find out that the database is back.
+const PROBES: usize = 64;
+
+/// A copy that hangs loses its locks after 3 s.
+const HELD_AT_MOST: Duration = Duration::from_secs(8);
+
+pub struct Batcher<Q, A> {
+    sender: mpsc::Sender<(Q, oneshot::Sender<A>)>,
+    has_failed: Arc<AtomicBool>,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 /// How one kind of request is batched.
@@ -60,10 +75,13 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
     ) -> Self {
         let (sender, mut receiver) = mpsc::channel::<Asked<Q, A>>(BACKLOG);
         let (database, metrics) = (database.clone(), metrics.clone());
+        let has_failed = Arc::<AtomicBool>::default();
+        let batcher = Batcher { sender, has_failed: has_failed.clone() };
         BACK_ROOM.spawn(async move {
             let mut batch = Vec::new();
             while receiver.recv_many(&mut batch, lane.most).await > 0 {
                 let (began, is_full) = (Instant::now(), batch.len() == lane.most);
+<<<<<<< HEAD
                 let [has_a_player, has_a_check] =
                     [By::Player, By::Check].map(|by| batch.iter().any(|it| it.1 == by));
                 let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).map(|it| it.0).unzip();
@@ -74,6 +92,15 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
                         database.servers.handle_failed_check();
                     }
                 }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+                let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+                let answers = metrics.timed(lane.name, work(database.clone(), questions)).await;
+=======
+                let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+                let work = database.unless_it_moves(work(database.clone(), questions));
+                let answers = metrics.timed(lane.name, work).await;
+                has_failed.store(answers.is_none(), Relaxed);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
                 for (asker, answer) in askers.into_iter().zip(answers.unwrap_or_default()) {
                     let _hung_up = asker.send(answer);
                 }
@@ -82,12 +109,24 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
                 }
             }
         });
-        Batcher(sender)
+        batcher
+    }
+
+    /// Whether one more question would most likely be refused, now or after its wait.
+    pub fn is_swamped(&self) -> bool {
+        BACKLOG - self.sender.capacity()
+            >= if self.has_failed.load(Relaxed) { PROBES } else { BACKLOG / 2 }
     }
 
     /// For work that nobody waits for, and that may be lost.
     pub fn tell(&self, question: Q) {
+<<<<<<< HEAD
         let _backlog_is_full = self.0.try_send(((question, oneshot::channel().0), By::League));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        let _backlog_is_full = self.0.try_send((question, oneshot::channel().0));
+=======
+        let _backlog_is_full = self.sender.try_send((question, oneshot::channel().0));
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     /// After a refusal the work may have been done or not, so it must be safe to ask again.
@@ -97,7 +136,27 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
 
     pub async fn ask_by(&self, by: By, question: Q) -> Result<A, Refusal> {
         let (asker, answer) = oneshot::channel();
+<<<<<<< HEAD
         self.0.try_send(((question, asker), by)).or(Err(Refusal::Unavailable))?;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        self.0.try_send((question, asker)).or(Err(Refusal::Unavailable))?;
+=======
+        self.sender.try_send((question, asker)).or(Err(Refusal::Unavailable))?;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         answer.await.or(Err(Refusal::Unavailable))
+    }
+}
+
+impl<Q: Clone + Send + 'static, A: Send + 'static> Batcher<Q, Option<A>> {
+    /// For work that gives no answer while another copy holds its rows. It asks again with each batch, so that only it waits.
+    pub async fn insist(&self, question: Q) -> Result<A, Refusal> {
+        let mut held_since = None;
+        loop {
+            if let Some(answer) = self.ask(question.clone()).await? {
+                return Ok(answer);
+            } else if held_since.get_or_insert_with(Instant::now).elapsed() > HELD_AT_MOST {
+                return Err(Refusal::Unavailable);
+            }
+        }
     }
 }

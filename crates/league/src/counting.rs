@@ -28,20 +28,23 @@ use ledger::{Case, Filed, Filing, Motion};
 use probe::Probe;
 pub use verdict::Gist;
 
-/// How often a filing finds its rows taken and tries again, before it has its whole batch wait for them.
-const TRIES: u32 = 8;
-
 /// One race as this copy last filed it, for as long as requests about it keep coming.
 type Desk = Turns<Option<Race>>;
 
 pub struct Counter {
     pub probe: Probe,
     lookups: Batcher<String, Option<Race>>,
+<<<<<<< HEAD
     filings: Batcher<Filing, Filed>,
     long_races: Batcher<String, Option<Case>>,
     /// One draft at a time, until it is filed, since each may hold a core and many megabytes.
     drafter: Arc<Semaphore>,
     hearing_ms: i64,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    filings: Batcher<Filing, Filed>,
+=======
+    filings: Batcher<Filing, Option<Filed>>,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     books: Batcher<Vec<Bytes<8>>, Reached>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
     verifiers: Arc<Semaphore>,
@@ -50,10 +53,20 @@ pub struct Counter {
 
 impl Counter {
     pub fn new(settings: &Settings, database: &Database, metrics: &Metrics) -> Counter {
+<<<<<<< HEAD
         let lookups = Lane { name: "lookups", pace_ms: 5, most: 1000 };
         let filings = Lane { name: "filings", pace_ms: 10, most: 400 };
         let long_races = Lane { name: "long races", pace_ms: 0, most: 1 };
         let (hearing_ms, its) = (settings.hearing_ms(), metrics.clone());
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        let lookups = Lane { name: "lookups", pace_ms: 5, most: 1000 };
+        let filings = Lane { name: "filings", pace_ms: 10, most: 400 };
+        let (hearing_ms, its) = (i64::from(settings.hearing) * 1000, metrics.clone());
+=======
+        let lookups = Lane { name: "lookups", pace_ms: 15, most: 1000 };
+        let filings = Lane { name: "filings", pace_ms: 40, most: 400 };
+        let (hearing_ms, its) = (i64::from(settings.hearing) * 1000, metrics.clone());
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         let (books, book) =
             (Lane { name: "books", pace_ms: 50, most: 5000 }, book::Book::default());
         let file = move |database, filings| {
@@ -91,6 +104,7 @@ impl Counter {
         result: RaceResult,
     ) -> Result<Receipt, Refusal> {
         let (desk, identity) = (self.desk(id), result.id());
+<<<<<<< HEAD
         let (race, by) = self.seat_in(id, by).await?;
         let (signers, votes) = (copies::signers(&result), copies::votes(&result));
         let has_it_all = |race: &Race| {
@@ -101,6 +115,15 @@ impl Counter {
         };
         if has_it_all(&race) {
             return Ok(receipt(&race, identity));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        let (race, _) = self.seat_in(id, by).await?;
+        if race.result == Some(identity) && race.folio.is_some() {
+            return Ok(receipt(&race, identity));
+=======
+        let (race, _) = self.seat_in(id, by).await?;
+        if let Some(receipt) = receipt_if_counted(&race, identity) {
+            return Ok(receipt);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
         // What is on the desk now was filed since that look, so it is no older than this request.
         let mut filed = desk.lock().await;
@@ -188,6 +211,7 @@ impl Counter {
     }
 
     async fn file(&self, race: &str, motion: Motion) -> Result<Race, Refusal> {
+<<<<<<< HEAD
         for tried in 0..=TRIES {
             let waits = tried == TRIES;
             let filing = |draft| Filing { race: race.into(), motion: motion.clone(), waits, draft };
@@ -203,6 +227,20 @@ impl Counter {
             }
         }
         Err(Refusal::Unavailable)
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        for tried in 0..=TRIES {
+            let filing =
+                Filing { race: race.into(), motion: motion.clone(), waits: tried == TRIES };
+            match self.filings.ask(filing).await? {
+                Filed::Done(race) => return Ok(race),
+                Filed::Refused(refusal) => return Err(refusal),
+                Filed::Busy => {}
+            }
+        }
+        Err(Refusal::Unavailable)
+=======
+        self.filings.insist(Filing { race: race.into(), motion }).await?
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     async fn draft(
@@ -251,6 +289,11 @@ impl Counter {
 fn seat_of(race: &Race, key: &PublicKey) -> Result<usize, Refusal> {
     let keys = race.keys().or(Err(Refusal::Unavailable))?;
     keys.iter().position(|it| it == key).ok_or(Refusal::NoSeat)
+}
+
+/// For a result with this identity, if it is the one that counts.
+pub fn receipt_if_counted(race: &Race, result: Bytes<32>) -> Option<Receipt> {
+    (race.result == Some(result) && race.folio.is_some()).then(|| receipt(race, result))
 }
 
 fn receipt(race: &Race, paper: Bytes<32>) -> Receipt {

@@ -14,20 +14,40 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+<<<<<<< HEAD
 use skidline_league_client::{RaceState, paper_id, unix_ms};
 use skidline_sync::{Bytes, PublicKey, RaceResult, Seats};
 use sqlx::AnyConnection;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use skidline_league_client::{RaceState, paper_id, unix_ms};
+use skidline_sync::{PublicKey, Seats};
+=======
+use skidline_league_client::{Board, RaceState, paper_id, unix_ms};
+use skidline_sync::{PublicKey, Seats};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 use super::book::Book;
 use super::copies;
 use super::verdict::{Gist, blame, cheaters, judge};
+<<<<<<< HEAD
 use crate::batch::By;
 use crate::database::{Connection, Database, Transaction, json, list};
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use crate::database::{Database, Transaction, json, list};
+=======
+use crate::database::{Database, Transaction, json, list, overwrite};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use crate::metrics::Metrics;
 use crate::rating::{Change, Fate, Form, Note, rate};
 use crate::refusal::Refusal;
+<<<<<<< HEAD
 use crate::tables::{Handout, Name, Paper, Placing, Player, Race, Stamp, face};
 use crate::uptime::Uptime;
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+use crate::tables::{Handout, Name, Paper, Placing, Player, Race, face};
+=======
+use crate::tables::{Handout, Name, Paper, Placing, Placings, Player, Race, face, step};
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// Liars who hold a quorum could sign any number. Beyond these, one is kept only if it has news, or is the first further copy that its seat brings.
 const MOST_RESULTS: usize = 3;
@@ -35,18 +55,23 @@ const MOST_RESULTS: usize = 3;
 const MOST_RECORDS: usize = 4;
 /// How long the hearing of a race that can't be rated is put off, so that it is not first in line for ever.
 const PUT_OFF_MS: i64 = 60_000;
-/// The rivals of about eight races.
-const RIVALS_KEPT: usize = 56;
 const NO_SHOW_BAR_MS: i64 = 60_000;
 const CHEAT_BAR_MS: i64 = 24 * 3_600_000;
 
+#[derive(Clone)]
 pub struct Filing {
     pub race: String,
     pub motion: Motion,
+<<<<<<< HEAD
     /// For rows that another copy holds.
     pub waits: bool,
     /// What its motion comes to, if it was [`Filed::Long`].
     pub draft: Option<Box<long::Draft>>,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    /// For rows that another copy holds.
+    pub waits: bool,
+=======
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 #[derive(Clone)]
@@ -68,6 +93,7 @@ impl Motion {
     }
 }
 
+<<<<<<< HEAD
 pub enum Filed {
     /// The race as it then is.
     Done(Race),
@@ -77,6 +103,21 @@ pub enum Filed {
     Long,
     Refused(Refusal),
 }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+pub enum Filed {
+    /// The race as it then is.
+    Done(Race),
+    /// Another copy held the race, or one of its players.
+    Busy,
+    Refused(Refusal),
+}
+=======
+/// The race as it then is.
+pub type Filed = Result<Race, Refusal>;
+
+/// The locked players of one board.
+type Players = BTreeMap<PublicKey, Player>;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// A race, and what is to be done with it.
 pub struct Case {
@@ -91,9 +132,15 @@ pub struct Case {
     /// Of the papers that are yet to be saved.
     new_slots: BTreeSet<String>,
     /// What it has done to its players so far.
+<<<<<<< HEAD
     placings: Vec<Placing>,
     /// Whether a receipt is due that the race's folio may not cover.
     is_to_stamp: bool,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    placings: Vec<Placing>,
+=======
+    placings: Option<Placings>,
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     is_to_rate: bool,
     /// Whether more has come than proofs, which leave the order as it is.
     is_to_judge: bool,
@@ -106,18 +153,16 @@ pub struct Case {
     fault: Option<anyhow::Error>,
 }
 
-/// It waits for rows that another copy holds only if a filing says so. Or else a few busy players, who are in every batch,
-/// would have all copies count one after another.
+/// It answers none for a race that another copy holds, or one of whose players.
 pub async fn file(
     database: Database,
     mut filings: Vec<Filing>,
     hearing_ms: i64,
     book: Book,
     metrics: Metrics,
-) -> Result<Vec<Filed>> {
-    let lock =
-        if filings.iter().any(|it| it.waits) { "FOR UPDATE" } else { "FOR UPDATE SKIP LOCKED" };
+) -> Result<Vec<Option<Filed>>> {
     let mut transaction = database.begin().await?;
+<<<<<<< HEAD
     let races = Vec::from_iter(filings.iter().map(|it| &it.race[..]));
     let mut cases = open(&mut transaction, &races, lock).await?;
     let mut answers = long::admit(&mut filings, &mut cases);
@@ -127,24 +172,88 @@ pub async fn file(
         if let Some(case) = cases.get_mut(&filing.race).filter(|it| !it.is_concluded) {
             *answer = case.hear(&filing.motion, now, hearing_ms).err().map(Filed::Refused);
         }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    let (mut cases, now) = (open(&mut transaction, &filings, lock).await?, unix_ms());
+    let mut refusals = Vec::new();
+    for filing in &filings {
+        let case = cases.get_mut(&filing.race).filter(|it| it.fault.is_none());
+        refusals.push(match (case, &filing.motion) {
+            (Some(case), Motion::Take(paper)) => case.take(paper, now, hearing_ms).err(),
+            (Some(case), &Motion::Close { had_an_outage }) => {
+                case.close(had_an_outage, now);
+                None
+            }
+            (None, _) => None,
+        });
+=======
+    let (mut cases, now) = (open(&mut transaction, &filings).await?, unix_ms());
+    let mut refusals = Vec::new();
+    for filing in &filings {
+        let case = cases.get_mut(&filing.race).filter(|it| it.fault.is_none());
+        refusals.push(match (case, &filing.motion) {
+            (Some(case), Motion::Take(paper)) => case.take(paper, now, hearing_ms).err(),
+            (Some(case), &Motion::Close { had_an_outage }) => {
+                case.close(had_an_outage, now);
+                None
+            }
+            (None, _) => None,
+        });
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
+<<<<<<< HEAD
     cases.values_mut().for_each(|it| it.conclude(now));
     let keys = cases.values().filter(|it| it.is_to_rate).flat_map(|it| it.keys.clone()).collect();
     let mut players = lock_players(&mut transaction, keys, lock).await?;
     cases.retain(|_, it| !it.is_to_rate || it.keys.iter().all(|key| players.contains_key(key)));
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    let keys = cases.values().filter(|it| it.is_to_rate).flat_map(|it| it.keys.clone()).collect();
+    let mut players = lock_players(&mut transaction, keys, lock).await?;
+    cases.retain(|_, it| !it.is_to_rate || it.keys.iter().all(|key| players.contains_key(key)));
+=======
+    let (mut boards, missing) = lock_players(&mut transaction, &cases).await?;
+    cases.retain(|_, it| {
+        !it.is_to_rate || it.keys.iter().all(|key| boards[&it.race.board].contains_key(key))
+    });
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let handouts = handouts(&mut transaction, &cases).await?;
     let latest = latest_races(&mut transaction, &cases).await?;
 
-    let old_names = BTreeMap::from_iter(players.values().map(|it| (it.key, it.name.clone())));
     let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
+<<<<<<< HEAD
     let folio = match cases.values().any(Case::is_to_save) {
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    let is_to_save = |it: &Case| {
+        it.is_to_rate || !it.new_slots.is_empty() || it.race.folio.is_none() && it.fault.is_none()
+    };
+    let folio = match cases.values().any(is_to_save) {
+=======
+    // Each player that is rated, with the name that the search has for it.
+    let mut old_names = BTreeMap::new();
+    let is_to_save = |it: &Case| {
+        it.is_to_rate || !it.new_slots.is_empty() || it.race.folio.is_none() && it.fault.is_none()
+    };
+    let folio = match cases.values().any(is_to_save) {
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         true => Some(book.turn(&mut transaction).await?),
         false => transaction.vouch().await.map(|()| None)?,
     };
     for case in cases.values_mut().filter(|it| it.is_to_save()) {
         if case.is_to_rate {
+<<<<<<< HEAD
             match case.rate(&mut players, (&handouts, &latest), now) {
                 Ok(rated) => placings.extend(rated),
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            match case.rate(&mut players, &handouts, now) {
+                Ok(rated) => placings.extend(rated),
+=======
+            let (board, keys) = (case.race.board.clone(), &case.keys);
+            let players = boards.entry(board.clone()).or_default();
+            for key in keys {
+                old_names.entry((board.clone(), *key)).or_insert_with(|| players[key].name.clone());
+            }
+            match case.rate(players, &handouts, now) {
+                Ok(rated) => placings.push(rated),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
                 Err(fault) => {
                     case.fault = Some(fault);
                     continue;
@@ -154,17 +263,41 @@ pub async fn file(
         let (result, (signers, votes)) = (case.race.result, std::mem::take(&mut case.signed));
         case.race.folio = folio.map(|folio| Stamp { folio, result, signers, votes });
         papers.extend(case.papers.drain(..).filter(|it| case.new_slots.contains(&it.slot)));
+<<<<<<< HEAD
         races.push(case.race.clone());
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        case.race.folio = folio;
+        races.push(case.race.clone());
+=======
+        case.race.folio = folio;
+        // Its roster stays as it is.
+        races.push(Race { roster: String::new(), ..case.race.clone() });
     }
+    let (mut rated, mut names) = (Vec::new(), Vec::new());
+    for ((board, key), name) in old_names {
+        let player = boards.get_mut(&board).and_then(|it| it.remove(&key));
+        names.extend(player.iter().filter(|it| it.name != name).map(Name::of));
+        rated.extend(player);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    }
+<<<<<<< HEAD
     let rated = BTreeSet::from_iter(placings.iter().map(|it| it.key));
     let rated = Vec::from_iter(rated.iter().filter_map(|key| players.remove(key)));
     let renamed = rated.iter().filter(|it| old_names.get(&it.key) != Some(&it.name));
     let names = renamed.map(Name::of);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    let rated = BTreeSet::from_iter(placings.iter().map(|it| it.key));
+    let rated = Vec::from_iter(rated.iter().filter_map(|key| players.remove(key)));
+    let renamed = rated.iter().filter(|it| old_names.get(&it.key) != Some(&it.name));
+    let names = renamed.map(|it| Name { name: it.name.to_ascii_lowercase(), key: it.key });
+=======
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     transaction.put(&rated).await?;
-    transaction.insert::<_, Value>(&Vec::from_iter(names), "NOTHING").await?;
+    transaction.insert::<_, Value>(&names, "NOTHING").await?;
     transaction.put(&papers).await?;
     transaction.put(&placings).await?;
-    transaction.put(&races).await?;
+    let changes = overwrite(["state", "result", "since", "due", "lost", "folio"].into_iter());
+    transaction.insert::<_, Value>(&races, &changes).await?;
     let failed = Vec::from_iter(cases.iter().filter(|it| it.1.fault.is_some()).map(|it| it.0));
     if !failed.is_empty() {
         let sql =
@@ -182,16 +315,34 @@ pub async fn file(
             metrics.rated.get_or_create(&[("state", state)]).inc();
         }
     }
+<<<<<<< HEAD
     let answer = |(filing, answer): (&Filing, _)| match (cases.get(&filing.race), answer) {
         (_, Some(put_off @ (Filed::Busy | Filed::Long))) => put_off,
         (None, _) => Filed::Busy,
         (Some(Case { fault: Some(_), .. }), _) => Filed::Refused(Refusal::Unavailable),
         (Some(_), Some(refusal)) => refusal,
         (Some(case), None) => Filed::Done(case.race.clone()),
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    let answer = |(filing, refusal): (&Filing, _)| match (cases.get(&filing.race), refusal) {
+        (None, _) => Filed::Busy,
+        (Some(Case { fault: Some(_), .. }), _) => Filed::Refused(Refusal::Unavailable),
+        (Some(_), Some(refusal)) => Filed::Refused(refusal),
+        (Some(case), None) => Filed::Done(case.race.clone()),
+=======
+    if !missing.is_empty() {
+        enrol(&database, missing).await?;
+    }
+    let answer = |(filing, refusal): (&Filing, _)| match (cases.get(&filing.race), refusal) {
+        (None, _) => None,
+        (Some(Case { fault: Some(_), .. }), _) => Some(Err(Refusal::Unavailable)),
+        (Some(_), Some(refusal)) => Some(Err(refusal)),
+        (Some(case), None) => Some(Ok(case.race.clone())),
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     };
     Ok(filings.iter().zip(answers).map(answer).collect())
 }
 
+<<<<<<< HEAD
 /// It reads no paper yet.
 async fn open(
     connection: &mut Connection<impl DerefMut<Target = AnyConnection>>,
@@ -202,7 +353,31 @@ async fn open(
     struct Kept {
         race: String,
         bytes: usize,
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+async fn open(
+    transaction: &mut Transaction,
+    filings: &[Filing],
+    lock: &str,
+) -> Result<BTreeMap<String, Case>> {
+    let sql = format!("SELECT * FROM races WHERE id IN LIST($1) ORDER BY id {lock}");
+    let mut cases = BTreeMap::new();
+    for race in transaction.select::<Race>(&sql, [list(filings.iter().map(|it| &it.race))]).await? {
+        let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
+        let (papers, new_slots, placings, is_to_rate, is_to_judge) = Default::default();
+        let case = Case { race, keys, papers, new_slots, placings, is_to_rate, is_to_judge, fault };
+        cases.insert(case.race.id.clone(), case);
+=======
+async fn open(transaction: &mut Transaction, filings: &[Filing]) -> Result<BTreeMap<String, Case>> {
+    let sql = "SELECT * FROM races WHERE id IN LIST($1) FOR UPDATE SKIP LOCKED";
+    let mut cases = BTreeMap::new();
+    for race in transaction.select::<Race>(sql, [list(filings.iter().map(|it| &it.race))]).await? {
+        let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
+        let (papers, new_slots, placings, is_to_rate, is_to_judge) = Default::default();
+        let case = Case { race, keys, papers, new_slots, placings, is_to_rate, is_to_judge, fault };
+        cases.insert(case.race.id.clone(), case);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
+<<<<<<< HEAD
     let sql = format!("SELECT * FROM races WHERE id IN LIST($1) ORDER BY id {lock}");
     let races: Vec<Race> = connection.select(&sql, [list(races)]).await?;
     let mut cases = BTreeMap::from_iter(races.into_iter().map(|it| (it.id.clone(), Case::of(it))));
@@ -211,6 +386,39 @@ async fn open(
         for Kept { race, bytes } in connection.select(sql, [known]).await? {
             cases.get_mut(&race).context("a stray row")?.kept_bytes = bytes;
         }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    // Nearly every race is either new, or has just this result already.
+    let needs_its_past = |filing: &&Filing| {
+        cases.get(&filing.race).is_some_and(|case| {
+            case.race.state != RaceState::Open
+                && !matches!(&filing.motion, Motion::Take(it) if case.is_counted(it))
+        })
+    };
+    let known = Vec::from_iter(filings.iter().filter(needs_its_past).map(|it| &it.race));
+    if !known.is_empty() {
+        let sql = "SELECT * FROM papers WHERE race IN LIST($1)";
+        share_out(transaction.select(sql, [list(&known)]).await?, &mut cases, |it| &mut it.papers)?;
+        let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
+        let placings = transaction.select(sql, [list(&known)]).await?;
+        share_out(placings, &mut cases, |it| &mut it.placings)?;
+=======
+    // Nearly every race is either new, or has just this result already.
+    let needs_its_past = |filing: &&Filing| {
+        cases.get(&filing.race).is_some_and(|case| {
+            case.race.state != RaceState::Open
+                && !matches!(&filing.motion, Motion::Take(it) if case.is_counted(it))
+        })
+    };
+    let known = Vec::from_iter(filings.iter().filter(needs_its_past).map(|it| &it.race));
+    if !known.is_empty() {
+        let sql = "SELECT * FROM papers WHERE race IN LIST($1)";
+        share_out(transaction.select(sql, [list(&known)]).await?, &mut cases, |it, row| {
+            it.papers.push(row)
+        })?;
+        let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
+        let placings = transaction.select(sql, [list(&known)]).await?;
+        share_out(placings, &mut cases, |it, row| it.placings = Some(row))?;
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
     Ok(cases)
 }
@@ -242,12 +450,12 @@ fn with_a_past(cases: &BTreeMap<String, Case>) -> Option<Value> {
 fn share_out<T: DeserializeOwned>(
     rows: Vec<Value>,
     cases: &mut BTreeMap<String, Case>,
-    list: impl Fn(&mut Case) -> &mut Vec<T>,
+    give: impl Fn(&mut Case, T),
 ) -> Result<()> {
     for row in rows {
         let case = row["race"].as_str().and_then(|it| cases.get_mut(it)).context("a stray row")?;
         match serde_json::from_value(row) {
-            Ok(row) => list(case).push(row),
+            Ok(row) => give(case, row),
             Err(fault) => case.fault = Some(fault.into()),
         }
     }
@@ -268,6 +476,7 @@ async fn handouts(
     transaction.select("SELECT * FROM handouts WHERE race IN LIST($1)", [list(races)]).await
 }
 
+<<<<<<< HEAD
 /// For the players who have been rated in a race newer than one of these, the newest. That has given them their name.
 async fn latest_races(
     transaction: &mut Transaction,
@@ -287,28 +496,47 @@ async fn latest_races(
 }
 
 /// Only a row can be locked, so new players get theirs first.
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+/// Only a row can be locked, so new players get theirs first.
+=======
+/// The players of the races that are to be rated, and those that are held or have no row.
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 async fn lock_players(
     transaction: &mut Transaction,
-    keys: BTreeSet<PublicKey>,
-    lock: &str,
-) -> Result<BTreeMap<PublicKey, Player>> {
+    cases: &BTreeMap<String, Case>,
+) -> Result<(BTreeMap<Board, Players>, BTreeMap<Board, BTreeSet<PublicKey>>)> {
+    let (mut locked, mut wanted) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    for case in cases.values().filter(|it| it.is_to_rate) {
+        wanted.entry(case.race.board.clone()).or_default().extend(case.keys.iter().copied());
+    }
+    for (board, keys) in &mut wanted {
+        let sql = format!("SELECT * FROM {} FOR UPDATE SKIP LOCKED", Player::AMONG);
+        let players: Vec<Player> = transaction.select(&sql, Player::among(&*keys, board)).await?;
+        players.iter().for_each(|it| _ = keys.remove(&it.key));
+        locked.insert(board.clone(), players.into_iter().map(|it| (it.key, it)).collect());
+    }
+    wanted.retain(|_, keys| !keys.is_empty());
+    Ok((locked, wanted))
+}
+
+/// Only a row can be locked, so new players get theirs, and their races count with the next batch.
+/// It is in no transaction, or other copies would wait to insert the same.
+async fn enrol(database: &Database, boards: BTreeMap<Board, BTreeSet<PublicKey>>) -> Result<()> {
     #[derive(Deserialize)]
     struct Known {
         key: PublicKey,
     }
-    if keys.is_empty() {
-        return Ok(BTreeMap::new());
+    let mut connection = database.connect().await?;
+    for (board, mut keys) in boards {
+        // An insert would wait for a row that is being changed, even to do nothing.
+        let sql = format!("SELECT key FROM {}", Player::AMONG);
+        for known in connection.select::<Known>(&sql, Player::among(&keys, &board)).await? {
+            keys.remove(&known.key);
+        }
+        let new = Vec::from_iter(keys.into_iter().map(|key| Player::new(board.clone(), key)));
+        connection.insert::<_, Value>(&new, "NOTHING").await?;
     }
-    // An insert would wait for a row that is being changed, even to do nothing.
-    let sql = "SELECT key FROM players WHERE key IN LIST($1)";
-    let known = transaction.select::<Known>(sql, [list(&keys)]).await?;
-    let new = &keys - &known.into_iter().map(|it| it.key).collect();
-    transaction
-        .insert::<_, Value>(&Vec::from_iter(new.into_iter().map(Player::new)), "NOTHING")
-        .await?;
-    let sql = format!("SELECT * FROM players WHERE key IN LIST($1) ORDER BY key {lock}");
-    let players: Vec<Player> = transaction.select(&sql, [list(&keys)]).await?;
-    Ok(players.into_iter().map(|it| (it.key, it)).collect())
+    Ok(())
 }
 
 impl Case {
@@ -545,6 +773,7 @@ impl Case {
     }
 
     /// If it fails, it has changed none of `players`.
+<<<<<<< HEAD
     fn rate(
         &self,
         players: &mut BTreeMap<PublicKey, Player>,
@@ -553,6 +782,22 @@ impl Case {
     ) -> Result<Vec<Placing>> {
         let (keys, state, fates) = (&self.keys, self.race.state, &self.fates);
         let earlier = |key: &PublicKey| self.placings.iter().find(|it| it.key == *key);
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    fn rate(
+        &mut self,
+        players: &mut BTreeMap<PublicKey, Player>,
+        handouts: &[Handout],
+        now: i64,
+    ) -> Result<Vec<Placing>> {
+        let keys = &self.keys;
+        let earlier = |key: &PublicKey| self.placings.iter().find(|it| it.key == *key);
+=======
+    fn rate(&mut self, players: &mut Players, handouts: &[Handout], now: i64) -> Result<Placings> {
+        let keys = &self.keys;
+        let earlier = |key: &PublicKey| {
+            self.placings.as_ref()?.seats.get(keys.iter().position(|it| it == key)?)
+        };
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         let form = |key| earlier(key).map(|it| it.before).or(players.get(key).map(|it| it.form));
         let forms: Option<Vec<_>> = keys.iter().map(form).collect();
         let forms =
@@ -563,8 +808,18 @@ impl Case {
             .is_some_and(|was| was.iter().zip(fates).all(|(was, is)| was.order() == is.order()));
         ensure!(fates.len() == keys.len() && self.race.names.len() == keys.len(), "seats differ");
 
+<<<<<<< HEAD
         let (mut placings, mut rated) = (Vec::new(), Vec::new());
         for (seat, change) in rate(&forms, fates).into_iter().enumerate() {
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        let (mut placings, mut rated) = (Vec::new(), Vec::new());
+        for (seat, change) in rate(&forms, &fates).into_iter().enumerate() {
+=======
+        let told = Handout::seats(handouts, &self.race.id, false);
+        let mut steps = self.placings.as_ref().map_or(Vec::new(), |it| it.earlier.clone());
+        let (mut seats, mut rated) = (Vec::new(), Vec::new());
+        for (seat, change) in rate(&forms, &fates).into_iter().enumerate() {
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             ensure!(change.is_finite(), "it would change seat {seat} by {change:?}");
             let (key, fate, note) = (keys[seat], fates[seat], fates[seat].note);
             let change = match earlier(&key).filter(|_| is_as_it_was).map(|it| it.change) {
@@ -585,7 +840,7 @@ impl Case {
             before.undone += player.form.undone - undone;
             player.score = player.form.score();
             let is_new_note = earlier(&key).is_none_or(|it| it.note != note);
-            let was_told = || handouts.iter().any(|it| it.race == self.race.id && it.key == key);
+            let was_told = || told.iter().any(|it| it.index() == seat);
             player.barred_until = player.barred_until.max(match note {
                 // Only a result proves that a seat never came: a record may leave out that it was let in.
                 Note::NoShow if self.is_to_judge && state != RaceState::Abandoned && was_told() => {
@@ -594,13 +849,24 @@ impl Case {
                 Note::Cheated if is_new_note => now + CHEAT_BAR_MS,
                 _ => 0,
             });
+<<<<<<< HEAD
             if self.placings.is_empty() {
                 if latest.get(&key).is_none_or(|it| *it < self.race.id) {
                     player.name.clone_from(&self.race.names[seat]);
                 }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            if self.placings.is_empty() {
+                player.name.clone_from(&self.race.names[seat]);
+=======
+            if self.placings.is_none() {
+                steps.push(player.latest.unwrap_or_default());
+                player.latest = step(&self.race.id, seat).or(player.latest);
+                player.name.clone_from(&self.race.names[seat]);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
                 player.met.extend(keys.iter().filter(|&&it| it != key).map(face));
-                player.met.drain(..player.met.len().saturating_sub(RIVALS_KEPT));
+                player.met.drain(..player.met.len().saturating_sub(Player::RIVALS_KEPT));
             }
+<<<<<<< HEAD
             placings.push(Placing {
                 race: self.race.id.clone(),
                 key,
@@ -611,9 +877,35 @@ impl Case {
                     .then_some(fate),
                 at: now,
             });
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+            placings.push(Placing {
+                race: self.race.id.clone(),
+                key,
+                note,
+                before,
+                change,
+                fate: (fate.team.is_some() || fate.pairs.is_some()).then_some(fate),
+                at: now,
+            });
+=======
+            let fate = (fate.team.is_some() || fate.pairs.is_some()).then_some(fate);
+            seats.push(Placing { note, before, change, fate });
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             rated.push((key, player));
         }
         players.extend(rated);
+<<<<<<< HEAD
         Ok(placings)
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+        if self.is_to_judge {
+            (self.race.state, self.race.result, self.race.since) = (state, result, now);
+        }
+        Ok(placings)
+=======
+        if self.is_to_judge {
+            (self.race.state, self.race.result, self.race.since) = (state, result, now);
+        }
+        Ok(Placings { race: self.race.id.clone(), earlier: steps, seats, at: now })
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 }

@@ -43,16 +43,13 @@ impl Field {
 
     /// Over what is in `folder`, or in `database` if there is one.
     pub async fn open_in(folder: TempDir, database: Option<String>, flags: &str) -> Field {
-        let words = format!("league --patience 3600 --rate 100000 {flags}");
-        let command = <Settings as clap::CommandFactory>::command().args_override_self(true);
-        let mut settings = Settings::parse_from(["league"]);
-        let matches = command.get_matches_from(words.split_whitespace());
-        clap::FromArgMatches::update_from_arg_matches(&mut settings, &matches).unwrap();
+        let mut settings = settings(flags);
         (settings.data, settings.database) = (folder.path().into(), database);
         let [(a, one), (b, other)] = [serve(&settings).await, serve(&settings).await];
         Field { copies: [one, other], urls: [a, b], settings, _folder: folder }
     }
 
+<<<<<<< HEAD
     /// Waits for the first note of uptime, which takes a request.
     pub async fn until_up(&self) {
         for copy in &self.copies {
@@ -64,11 +61,29 @@ impl Field {
     /// Queues each of `keys`, at one copy or the other, until it is called.
     pub async fn call(&self, keys: &[SecretKey]) -> Vec<Roster> {
         self.signed_calls(keys).await.into_iter().map(|it| it.0).collect()
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    /// Queues each of `keys`, at one copy or the other, until it is called.
+    pub async fn call(&self, keys: &[SecretKey]) -> Vec<Roster> {
+        self.signed_calls(keys).await.into_iter().map(|it| it.0).collect()
+=======
+    /// Turns to two new copies on the same database.
+    pub async fn start_again(&mut self, flags: &str) {
+        let Settings { data, database, .. } = self.settings.clone();
+        self.settings = Settings { data, database, ..settings(flags) };
+        let [(a, one), (b, other)] = [serve(&self.settings).await, serve(&self.settings).await];
+        (self.copies, self.urls) = ([one, other], [a, b]);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
-    async fn signed_calls(&self, keys: &[SecretKey]) -> Vec<(Roster, Signed)> {
+    /// Queues each of `keys`, at one copy or the other, until it is called.
+    pub async fn call(&self, keys: &[SecretKey]) -> Vec<Roster> {
+        self.signed_calls(None, keys).await.into_iter().map(|it| it.0).collect()
+    }
+
+    async fn signed_calls(&self, mode: Option<&str>, keys: &[SecretKey]) -> Vec<(Roster, Signed)> {
         let queue = |(at, key): (usize, &SecretKey)| {
-            let (copy, key, entry) = (self.copies[at % 2].clone(), key.clone(), entry("<b>Ann"));
+            let (copy, key) = (self.copies[at % 2].clone(), key.clone());
+            let entry = Entry { mode: mode.map(String::from), ..entry("<b>Ann") };
             async move {
                 loop {
                     if let Some(call) = copy.queue(&key, &entry).await.unwrap() {
@@ -120,7 +135,11 @@ impl Field {
     }
 
     pub async fn race_of(&self, keys: &[SecretKey]) -> Race {
-        let (roster, call) = self.signed_calls(keys).await.remove(0);
+        self.race_in(None, keys).await
+    }
+
+    pub async fn race_in(&self, mode: Option<&str>, keys: &[SecretKey]) -> Race {
+        let (roster, call) = self.signed_calls(mode, keys).await.remove(0);
         let mut keys = keys.to_vec();
         keys.sort_by_key(|key| roster.seat_of(&key.public()).unwrap());
         Race { roster, call, keys }
@@ -189,6 +208,28 @@ impl Field {
         sqlx::AnyPool::connect(&database).await.unwrap()
     }
 
+<<<<<<< HEAD
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+    pub async fn count(&self, sql: &str) -> usize {
+        let file = || format!("sqlite://{}", self.settings.data.join("league.sqlite").display());
+        let database = self.settings.database.clone().unwrap_or_else(file);
+        let pool = sqlx::AnyPool::connect(&database).await.unwrap();
+=======
+    /// Waits until the league has noted that it gave these seats their call.
+    pub async fn until_told(&self, race: &Race, seats: Seats) {
+        for bit in seats.iter().map(|it| 1 << it.index()) {
+            let its = format!("race = '{}' AND gave_up = 0 AND seats & {bit} > 0", race.id());
+            self.until_found(&format!("SELECT race FROM handouts WHERE {its}")).await;
+        }
+    }
+
+    pub async fn pool(&self) -> sqlx::AnyPool {
+        let file = || format!("sqlite://{}", self.settings.data.join("league.sqlite").display());
+        let database = self.settings.database.clone().unwrap_or_else(file);
+        sqlx::AnyPool::connect(&database).await.unwrap()
+    }
+
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     pub async fn count(&self, sql: &str) -> usize {
         let pool = self.pool().await;
         let rows = sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).fetch_all(&pool).await.unwrap();
@@ -227,6 +268,7 @@ impl Race {
     }
 }
 
+<<<<<<< HEAD
 /// The limit only turns a hang into a failure.
 pub async fn until(what: &str, has_come: impl AsyncFn() -> bool) {
     for _ in 0..1200 {
@@ -239,6 +281,20 @@ pub async fn until(what: &str, has_come: impl AsyncFn() -> bool) {
 }
 
 pub async fn serve(settings: &Settings) -> (String, Client) {
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+async fn serve(settings: &Settings) -> (String, Client) {
+=======
+fn settings(flags: &str) -> Settings {
+    let words = format!("league --patience 3600 --rate 100000 {flags}");
+    let command = <Settings as clap::CommandFactory>::command().args_override_self(true);
+    let mut settings = Settings::parse_from(["league"]);
+    let matches = command.get_matches_from(words.split_whitespace());
+    clap::FromArgMatches::update_from_arg_matches(&mut settings, &matches).unwrap();
+    settings
+}
+
+async fn serve(settings: &Settings) -> (String, Client) {
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let (league, listener) = (
         League::open(settings.clone()).await.unwrap(),
         TcpListener::bind("127.0.0.1:0").await.unwrap(),
@@ -258,6 +314,11 @@ pub async fn fresh_database() -> Option<String> {
         .await
         .unwrap();
     Some(format!("{server}/{name}"))
+}
+
+/// SQL for the bytes of `text`.
+pub fn bytes_of(text: &str) -> String {
+    format!("unhex('{}')", const_hex::encode(text))
 }
 
 pub fn keys(count: usize) -> Vec<SecretKey> {

@@ -9,7 +9,7 @@ use axum::{Json, Router, routing};
 use serde_json::{Value, json};
 use skidline_league::League;
 use skidline_league::trials::Notary;
-use skidline_league_client::{Client, Credentials, Entry, Error, PlayerPage, http_client};
+use skidline_league_client::{Client, Credentials, Entry, Error, Party, PlayerPage, http_client};
 use skidline_net::fresh_key;
 use skidline_sync::{Config, PROTOCOL_VERSION};
 
@@ -69,6 +69,25 @@ async fn nor_is_it_for_a_request_from_before_it_left() {
     field.race_of(&[key, rival]).await;
 }
 
+/// The same, for a key whose row is still that of its last race. And a request that is older than that race's is no better.
+#[tokio::test]
+async fn an_old_request_of_one_who_has_raced_is_not_called() {
+    let (field, key) = (Field::open("--seats 2").await, fresh_key());
+    let (copy, body) = (&field.copies[0], serde_json::to_vec(&entry("")).unwrap());
+    let sign = || Credentials::sign(&key, &copy.league(), copy.now_ms(), "POST /v1/queue", &body);
+    let older = sign();
+    field.race_of(&[key.clone(), fresh_key()]).await;
+    field.sql("UPDATE tickets SET race = '0', held_until = 0").await;
+    for signed in [older, sign()] {
+        let request = http_client(None).unwrap().post(format!("{}/v1/queue", field.urls[0]));
+        let late = request.header("authorization", signed.to_string()).body(body.clone()).send();
+        let (rival, its) = (fresh_key(), entry(""));
+        assert!(tokio::join!(late, copy.queue(&rival, &its)).1.unwrap().is_none());
+        copy.leave(&rival).await.unwrap();
+        copy.leave(&key).await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn one_who_is_barred_while_it_waits_is_not_called() {
     let (field, key) = (Field::open("--seats 2").await, fresh_key());
@@ -93,7 +112,10 @@ async fn the_ticket_of_a_process_that_dies_in_the_queue_lapses_at_once() {
     // On a busy machine the league may have answered before it dies, and can't then know.
     for _ in 0..20 {
         let (copy, key) = (field.copies[0].clone(), fresh_key());
-        let its = format!("SELECT key FROM tickets WHERE key = '{}'", key.public());
+        let its = format!(
+            "SELECT key FROM tickets WHERE key = unhex('{}') AND race IS NULL",
+            key.public()
+        );
         let (entry, began) =
             (Entry { build: key.public().to_string(), ..entry("") }, copy.now_ms());
         let process = tokio::spawn(async move { while copy.queue(&key, &entry).await.is_ok() {} });
@@ -152,7 +174,7 @@ async fn old_tickets_that_match_nobody_do_not_keep_the_rest_from_racing() {
     let life = skidline_net::fresh_life();
     let ticket = |n| {
         format!(
-            "('{n:064x}', '{life}', '', '[\"{n}\",{PROTOCOL_VERSION}]', '{{}}', '', 25, '[]', 0, 9e15)"
+            "(unhex('{n:064x}'), '{life}', '', '[\"{n}\",{PROTOCOL_VERSION}]', '{{}}', '', 25, unhex(''), 0, 9e15)"
         )
     };
     let sql = format!(
@@ -288,7 +310,7 @@ async fn a_player_who_was_never_given_its_call_is_not_barred() {
     let life = entry("").life;
     field.sql(&format!(
         "INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires)
-         VALUES ('{}', '{life}', '', '[\"test\",{PROTOCOL_VERSION}]', '{{}}', '', 25, '[]', 0, 9e15)",
+         VALUES (unhex('{}'), '{life}', '', '[\"test\",{PROTOCOL_VERSION}]', '{{}}', '', 25, unhex(''), 0, 9e15)",
         all[0].public()
     )).await;
     let roster = field.call(&all[1..]).await.remove(0);
@@ -345,7 +367,7 @@ async fn players_who_hide_behind_different_relays_are_not_matched() {
     };
     let latecomer = async {
         field
-            .until_found("SELECT 1 AS found FROM tickets GROUP BY build HAVING COUNT(*) = 2")
+            .until_found("SELECT 1 AS found FROM tickets WHERE race IS NULL GROUP BY build HAVING COUNT(*) = 2")
             .await;
         tokio::time::sleep(Duration::from_secs(1)).await;
         ask(2, behind("one")).await
@@ -356,6 +378,7 @@ async fn players_who_hide_behind_different_relays_are_not_matched() {
     }
 }
 
+<<<<<<< HEAD
 /// A paused copy held the request.
 #[tokio::test]
 async fn one_who_has_raced_is_not_entered_by_a_request_from_before_it_left() {
@@ -473,4 +496,37 @@ async fn a_clock_that_is_set_back_uses_up_nobodys_patience() {
         _ = field.race_of(&key) => panic!("it races alone"),
         waiting = step => assert_eq!(waiting, 1),
     }
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+#[tokio::test]
+async fn a_party_is_called_together_whichever_copies_it_asks() {
+    let (field, friends) = (Field::open("").await, keys(3));
+    let of = |size| Entry { party: Some(Party { code: "ours".into(), size }), ..entry("") };
+    assert_eq!(
+        refusal(field.copies[0].queue(&friends[0], &of(4)).await),
+        (403, "party_size".into())
+    );
+    let ask = async |at: usize| {
+        let (copy, its) = (&field.copies[at % 2], of(3));
+        loop {
+            if let Some(call) = copy.queue(&friends[at], &its).await.unwrap() {
+                break call.text;
+            }
+        }
+    };
+    // Eight strangers race while the third is still to come.
+    let the_rest = async {
+        field
+            .until_found(
+                "SELECT build FROM tickets WHERE race IS NULL GROUP BY build HAVING COUNT(*) = 2",
+            )
+            .await;
+        let race = tokio::time::timeout(Duration::from_secs(60), field.race()).await;
+        assert!(race.is_ok(), "two of the party have taken their seats");
+        let strangers = keys(5);
+        tokio::join!(ask(2), field.call(&strangers)).0
+    };
+    let calls = tokio::join!(ask(0), ask(1), the_rest);
+    assert!(calls.0 == calls.1 && calls.1 == calls.2);
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

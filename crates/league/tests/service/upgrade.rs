@@ -1,5 +1,7 @@
 //! Players, papers and databases of another version.
 
+mod rows;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -9,8 +11,6 @@ use skidline_league_client::{
 };
 use skidline_net::{DataFolder, fresh_key, read_key};
 use skidline_sync::{Abandonment, PROTOCOL_VERSION, RaceResult, Roster};
-use sqlx::migrate::{Migration, MigrationType, Migrator};
-use sqlx::{AssertSqlSafe, SqlSafeStr};
 
 use crate::field::*;
 
@@ -52,7 +52,7 @@ async fn a_player_will_not_queue_in_a_league_of_protocol_3() {
 async fn a_database_of_protocol_3_goes_on_and_nobody_is_fined_for_a_version() {
     let folder = tempfile::tempdir().unwrap();
     copy_folder(&fixture("league"), folder.path());
-    let field = Field::open_in(folder, None, "--seats 2").await;
+    let field = rows::migrate(folder, "--seats 2").await;
     let (copy, data) = (&field.copies[0], &field.settings.data);
     let board: Value = copy.get("/v1/leaderboard").await.unwrap();
     assert_eq!(board, serde_json::from_str::<Value>(&text("league/leaderboard.json")).unwrap());
@@ -84,7 +84,7 @@ async fn a_database_of_protocol_3_goes_on_and_nobody_is_fined_for_a_version() {
 async fn a_record_that_a_database_of_protocol_3_has_already_moves_nobody() {
     let folder = tempfile::tempdir().unwrap();
     copy_folder(&fixture("league"), folder.path());
-    let field = Field::open_in(folder, None, "").await;
+    let field = rows::migrate(folder, "").await;
     let (copy, data) = (&field.copies[0], &field.settings.data);
     let races = fs::read_dir(data.join(format!("player/league-{:?}", copy.league()))).unwrap();
     let mut races = Vec::from_iter(races.map(|it| it.unwrap().path()));
@@ -110,7 +110,8 @@ async fn an_old_race_is_judged_by_its_own_rules_and_a_new_one_never_by_those() {
         let (id, names) = (roster["race"].as_str().unwrap(), json!(["A", "B", "C", "D"]));
         field
             .sql(&format!(
-                "INSERT INTO races VALUES ('{id}', '{roster}', '{names}', 'open', NULL, 0, 0, 0, 'null')"
+                "INSERT INTO races (id, roster, names, state, since, due) VALUES ('{id}', {}, '{names}', 'open', 0, 0)",
+                bytes_of(&roster.to_string())
             ))
             .await;
         for (result, due) in [(&first, RaceState::Finished), (&second, RaceState::Conflict)] {
@@ -123,6 +124,7 @@ async fn an_old_race_is_judged_by_its_own_rules_and_a_new_one_never_by_those() {
     }
 }
 
+<<<<<<< HEAD
 /// Copies a SQLite file of an earlier release into `database`, which it gives that release's tables. For each row that is kept
 /// for good it gives a query, which finds it if it is as it was to the last column.
 async fn move_in(file: &Path, database: Option<&str>) -> Vec<String> {
@@ -163,8 +165,7 @@ async fn move_in(file: &Path, database: Option<&str>) -> Vec<String> {
             let sql = AssertSqlSafe(fs::read_to_string(path).unwrap()).into_sql_str();
             Migration::new(version, name.into(), MigrationType::Simple, sql, false)
         };
-        let names =
-            ["league", "holds", "fairness", "pairs", "finding", "folios", "lives", "abandoned"];
+        let names = ["league", "holds", "fairness", "pairs", "finding", "folios"];
         let released = (1..).zip(names).take(migrations).map(migration).collect();
         Migrator::with_migrations(released).run(&to).await.unwrap();
         sqlx::raw_sql(AssertSqlSafe(inserts)).execute(&to).await.unwrap();
@@ -172,20 +173,61 @@ async fn move_in(file: &Path, database: Option<&str>) -> Vec<String> {
     finds
 }
 
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+/// Copies a SQLite file of the release 96d1da74 into `database`, which it gives that release's tables. For each row that is kept
+/// for good it gives a query, which finds it if it is as it was to the last column.
+async fn move_in(file: &Path, database: Option<&str>) -> Vec<String> {
+    let from = sqlx::SqlitePool::connect(&format!("sqlite://{}", file.display())).await.unwrap();
+    let texts = async |sql: String| -> Vec<String> {
+        sqlx::query_scalar(AssertSqlSafe(sql)).fetch_all(&from).await.unwrap()
+    };
+    let (mut inserts, mut finds) = (String::new(), Vec::new());
+    for table in texts(
+        "SELECT name FROM sqlite_master WHERE type = 'table' AND name NOT LIKE '%sqlx%'".into(),
+    )
+    .await
+    {
+        let columns = texts(format!("SELECT name FROM pragma_table_info('{table}')")).await;
+        let row = |each: &dyn Fn(&String) -> String, between| {
+            format!(
+                "SELECT {} FROM {table}",
+                Vec::from_iter(columns.iter().map(each)).join(between)
+            )
+        };
+        for values in texts(row(&|it| format!("quote({it})"), " || ',' || ")).await {
+            inserts += &format!("INSERT INTO {table} VALUES ({values});");
+        }
+        // The rest is swept, or says when the league was up.
+        if ["players", "races", "papers", "placings", "links"].contains(&&*table) {
+            let is_same = |it: &String| format!("'{it} IS NOT DISTINCT FROM ' || quote({it})");
+            let rows = texts(row(&is_same, " || ' AND ' || ")).await;
+            finds
+                .extend(rows.iter().map(|it| format!("SELECT 1 AS found FROM {table} WHERE {it}")));
+        }
+    }
+    from.close().await;
+    if let Some(database) = database {
+        let to = sqlx::PgPool::connect(database).await.unwrap();
+        let migration = |(version, name): (i64, &'static str)| {
+            let path = format!("{}/migrations/{version}_{name}.sql", env!("CARGO_MANIFEST_DIR"));
+            let sql = AssertSqlSafe(fs::read_to_string(path).unwrap()).into_sql_str();
+            Migration::new(version, name.into(), MigrationType::Simple, sql, false)
+        };
+        let released = (1..).zip(["league", "holds", "fairness"]).map(migration).collect();
+        Migrator::with_migrations(released).run(&to).await.unwrap();
+        sqlx::raw_sql(AssertSqlSafe(inserts)).execute(&to).await.unwrap();
+    }
+    finds
+}
+
+=======
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 #[tokio::test]
 async fn a_database_of_protocol_4_is_migrated_whole_and_goes_on() {
     let (saved, folder) = (fixture("../saved-by-96d1da74"), tempfile::tempdir().unwrap());
     copy_folder(&saved.join("league"), folder.path());
     copy_folder(&saved.join("player"), &folder.path().join("player"));
-    let database = fresh_database().await;
-    let finds = move_in(&folder.path().join("league.sqlite"), database.as_deref()).await;
-    let field = Field::open_in(folder, database, "--seats 2").await;
-    // Four players, and three races with a paper and four placings each.
-    assert!(finds.len() >= 4 + 3 * 6);
-    for find in &finds {
-        assert_eq!(field.count(find).await, 1, "{find}");
-    }
-
+    let field = rows::migrate(folder, "--seats 2").await;
     let (copy, data) = (&field.copies[0], field.settings.data.join("player"));
     let key = read_key(&data.join("player.key")).unwrap();
     let races = fs::read_dir(data.join(format!("league-{:?}", copy.league()))).unwrap();
@@ -223,34 +265,22 @@ async fn a_database_of_protocol_4_is_migrated_whole_and_goes_on() {
     assert!(field.standings(&race).await.iter().any(|it| it.key == key.public() && it.races == 4));
 }
 
+<<<<<<< HEAD
 #[tokio::test]
 async fn a_database_of_protocol_5_is_migrated_whole_and_its_papers_move_nobody_again() {
-    let field = open_whole("../saved-by-5b4cea25", "player").await;
-    // No request has come, so the last note is still that of the old copy.
-    assert_eq!(field.count("SELECT id FROM league WHERE down_until >= up_at").await, 1);
-    only_the_open_race_moves_anybody(field).await;
-}
-
-#[tokio::test]
-async fn a_database_of_protocol_6_opens_whole_and_its_papers_move_nobody_again() {
-    only_the_open_race_moves_anybody(open_whole("../saved-by-054b4d11/sqlite", "ada").await).await;
-}
-
-async fn open_whole(saved: &str, player: &str) -> Field {
-    let (saved, folder) = (fixture(saved), tempfile::tempdir().unwrap());
+    let (saved, folder) = (fixture("../saved-by-5b4cea25"), tempfile::tempdir().unwrap());
     copy_folder(&saved.join("league"), folder.path());
-    copy_folder(&saved.join(player), &folder.path().join("player"));
+    copy_folder(&saved.join("player"), &folder.path().join("player"));
     let database = fresh_database().await;
     let finds = move_in(&folder.path().join("league.sqlite"), database.as_deref()).await;
     let field = Field::open_in(folder, database, "--seats 2").await;
     assert!(finds.len() >= 30);
+    // No request has come, so the last note is still that of the old copy.
+    assert_eq!(field.count("SELECT id FROM league WHERE down_until >= up_at").await, 1);
     for find in &finds {
         assert_eq!(field.count(find).await, 1, "{find}");
     }
-    field
-}
 
-async fn only_the_open_race_moves_anybody(field: Field) {
     let (copy, data) = (&field.copies[0], field.settings.data.join("player"));
     let key = read_key(&data.join("player.key")).unwrap();
     let races = fs::read_dir(data.join(format!("league-{:?}", copy.league()))).unwrap();
@@ -266,4 +296,32 @@ async fn only_the_open_race_moves_anybody(field: Field) {
     }
     let race = field.race_of(&[key, fresh_key()]).await;
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+||||||| bd98d02d (Put the tree back to 5b4cea25)
+=======
+/// The league was stopped during the last of the player's three races.
+#[tokio::test]
+async fn a_database_of_protocol_5_goes_on_and_counts_its_open_race_once() {
+    let folder = tempfile::tempdir().unwrap();
+    copy_folder(&fixture("../protocol-5/league"), folder.path());
+    let field = Field::open_in(folder, None, "").await;
+    let (copy, data) = (&field.copies[0], field.settings.data.join("player"));
+    let saved: Value =
+        serde_json::from_str(&text("../protocol-5/league/leaderboard.json")).unwrap();
+    assert_eq!(copy.get::<Value>("/v1/leaderboard").await.unwrap(), saved);
+
+    let key = read_key(&data.join("player.key")).unwrap();
+    let races = || fs::read_dir(data.join(format!("league-{:?}", copy.league()))).unwrap();
+    for race in races().chain(races()).map(Result::unwrap) {
+        let (name, its) = (race.file_name().into_string().unwrap(), DataFolder::new(race.path()));
+        let receipt = copy.hand_in_saved(&key, &name, &its).await.unwrap().unwrap();
+        assert_eq!(receipt.state, RaceState::Finished);
+    }
+    for player in saved["players"].as_array().unwrap() {
+        let path = format!("/v1/players/{}", player["key"].as_str().unwrap());
+        let page: Value = copy.get(&path).await.unwrap();
+        let won = u64::from(player["name"] == "Di");
+        assert_eq!(page["standing"]["races"], 3, "{page}");
+        assert_eq!(page["standing"]["wins"], player["wins"].as_u64().unwrap() + won);
+    }
+>>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
