@@ -5,20 +5,12 @@ use std::net::UdpSocket;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-<<<<<<< HEAD
 use skidline_net::{
     DataFolder, JoinError, Player, RosterFile, Threads, Udp, fresh_life, unless_stuck,
 };
-use skidline_sync::{Config, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_net::{DataFolder, JoinError, Player, RosterFile, Threads, Udp, fresh_life};
-use skidline_sync::{Config, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup};
-=======
-use skidline_net::{DataFolder, JoinError, Player, RosterFile, Threads, Udp, fresh_life};
 use skidline_sync::{
-    Config, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup, SetupError, Summary,
+    Config, Finality, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup, Summary,
 };
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use tokio::runtime::{Builder, Runtime};
 
 use crate::saved::save_call_among_others;
@@ -158,6 +150,8 @@ impl BlockingClient {
 
 impl Called {
     /// Joins the race over plain UDP. `socket` is the one whose address was in the entry.
+    ///
+    /// It refuses what [`Call::admit`] does.
     pub fn start<G: Game>(
         self,
         game: G,
@@ -165,15 +159,10 @@ impl Called {
         socket: UdpSocket,
         data: DataFolder,
     ) -> Result<Player<G>, JoinError> {
+        Call::admit(&config)?;
         let udp = Udp::new(socket, self.roster.routes(&BTreeMap::new()))?;
-<<<<<<< HEAD
         self.save_call(&data);
         Player::start(game, self.into_setup(config), udp, data, Threads::Two)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        Player::start(game, self.into_setup(config), udp, data, Threads::Two)
-=======
-        Player::start(game, self.into_setup(config)?, udp, data, Threads::Two)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     /// Keeps the league's call in `data`, so that even after a crash this player can give the race back to a league that has lost it.
@@ -187,8 +176,12 @@ impl Called {
     }
 
     /// For [`Player::start`] over any other transport. It has the life that the roster names, which is good once.
-    /// It refuses what [`Call::admit`] does.
-    pub fn into_setup(self, config: Config) -> Result<Setup, SetupError> {
-        Call::admit(&config).map(|()| Setup { config, ..self.setup })
+    ///
+    /// [`Finality::Eager`], which [`start`](Called::start) refuses, becomes [`Finality::Strict`].
+    pub fn into_setup(self, mut config: Config) -> Setup {
+        if config.finality == Finality::Eager {
+            config.finality = Finality::Strict;
+        }
+        Setup { config, ..self.setup }
     }
 }

@@ -6,13 +6,9 @@
 //! A game with no async runtime has `skidline-ranked`, or over plain UDP the [`BlockingClient`].
 //! All but that and the files builds for a browser too.
 
-<<<<<<< HEAD
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 #[cfg(not(target_arch = "wasm32"))]
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 mod blocking;
 mod client;
 mod errands;
@@ -26,12 +22,9 @@ mod receipts;
 mod saved;
 mod seeking;
 mod signing;
-<<<<<<< HEAD
-mod trust;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 mod timing;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+#[cfg(not(target_arch = "wasm32"))]
+mod trust;
 
 #[cfg(not(target_arch = "wasm32"))]
 pub use blocking::{BlockingClient, Called};
@@ -46,16 +39,8 @@ pub use pause::Pause;
 pub use platform::http_client;
 pub use pouch::WAIT_FOR_A_RIDE;
 pub use public::{KeptPaper, Leaderboard, PaperKind, Placing, PlayerPage, RacePage, Standing};
-<<<<<<< HEAD
-pub use receipts::{CHECK_EVERY, Doubted, Receipts};
-pub use saved::{Paper, save_call, save_call_again, save_link};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub use receipts::{CHECK_EVERY, Doubted, Receipts};
-pub use saved::{Paper, save_call};
-=======
 pub use receipts::{CHECK_EVERY, Doubted, RECENT, Receipts};
 #[cfg(not(target_arch = "wasm32"))]
-pub use saved::{Paper, save_call};
+pub use saved::{Paper, save_call, save_call_again, save_link};
 pub use seeking::{Seeker, Step};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 pub use signing::{Credentials, Sealed, Signed, unix_ms};

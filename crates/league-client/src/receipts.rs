@@ -18,12 +18,8 @@ const FIRST_RETRY: Duration = Duration::from_secs(3);
 /// One player's receipts, each under a name of the caller's for its paper.
 pub struct Receipts<K> {
     kept: BTreeMap<K, Kept>,
-<<<<<<< HEAD
     /// Those that a check was about to ask about when it failed. The next goes on from there, so it gets by on any allowance.
     in_doubt: Vec<K>,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub struct Receipts<K>(BTreeMap<K, Kept>);
-=======
     /// How many it has ever kept.
     count: u64,
     check_at: Instant,
@@ -31,7 +27,6 @@ pub struct Receipts<K>(BTreeMap<K, Kept>);
     retry: Duration,
     /// Whether the league's last answer left none in doubt.
     have_held: bool,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 struct Kept {
@@ -53,14 +48,8 @@ pub struct Doubted<K> {
 
 impl<K> Default for Receipts<K> {
     fn default() -> Self {
-<<<<<<< HEAD
-        Receipts { kept: BTreeMap::new(), in_doubt: Vec::new() }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        Receipts(BTreeMap::new())
-=======
-        let (kept, count, have_held) = Default::default();
-        Receipts { kept, count, check_at: Instant::now(), retry: FIRST_RETRY, have_held }
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        let (kept, in_doubt, count, have_held) = Default::default();
+        Receipts { kept, in_doubt, count, check_at: Instant::now(), retry: FIRST_RETRY, have_held }
     }
 }
 
@@ -68,27 +57,15 @@ impl<K: Ord + Clone> Receipts<K> {
     /// Keeps a receipt whose signature has been checked.
     pub fn keep(&mut self, paper: K, receipt: Signed) {
         if let Ok(Receipt { race, folio, .. }) = serde_json::from_str(&receipt.text) {
-<<<<<<< HEAD
             self.in_doubt.retain(|it| *it != paper);
-            self.kept.insert(paper, Kept { signed: receipt, race, folio, cover: None });
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            self.0.insert(paper, Kept { signed: receipt, race, folio, cover: None });
-=======
             self.kept.insert(
                 paper,
                 Kept { number: self.count, signed: receipt, race, folio, cover: None },
             );
             self.count += 1;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
     }
 
-<<<<<<< HEAD
-    /// Gives up to [`MOST_RECEIPTS`] papers to hand in again, and forgets their receipts. If it gives that many, there may
-    /// be more. After an error it has forgotten none.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    /// Gives the papers to hand in again, and forgets their receipts. After an error it has forgotten none.
-=======
     /// Call it often. It has each request for a race ask about these receipts, and [checks](Receipts::check) them itself only
     /// if that leaves one in doubt, or it is [due](Receipts::due). It also sends a report that has waited for long enough.
     pub async fn check_if_due(
@@ -108,6 +85,10 @@ impl<K: Ord + Clone> Receipts<K> {
         if Instant::now() >= self.check_at {
             let checked = self.check_cheaply(client, key).await;
             let (wait, retry) = match checked {
+                // There may be more.
+                Ok((ref doubted, _)) if doubted.len() == MOST_RECEIPTS => {
+                    (Duration::ZERO, FIRST_RETRY)
+                }
                 Ok((_, age)) => (CHECK_EVERY - age, FIRST_RETRY),
                 Err(_) => (self.retry, CHECK_EVERY.min(2 * self.retry)),
             };
@@ -144,8 +125,8 @@ impl<K: Ord + Clone> Receipts<K> {
         self.check_at
     }
 
-    /// Gives the papers to hand in again, and forgets their receipts. After an error it has forgotten none.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    /// Gives up to [`MOST_RECEIPTS`] papers to hand in again, and forgets their receipts. If it gives that many, there may
+    /// be more. After an error it has forgotten none.
     ///
     /// While the league has lost nothing, this is one short request however many receipts there are.
     pub async fn check(
@@ -153,7 +134,6 @@ impl<K: Ord + Clone> Receipts<K> {
         client: &Client,
         key: &SecretKey,
     ) -> Result<Vec<Doubted<K>>, Error> {
-<<<<<<< HEAD
         if self.in_doubt.is_empty() {
             self.in_doubt = self.most_in_doubt(client).await?;
         }
@@ -169,10 +149,6 @@ impl<K: Ord + Clone> Receipts<K> {
 
     /// As many of those whose folio the league's database has not reached as one request can hold.
     async fn most_in_doubt(&mut self, client: &Client) -> Result<Vec<K>, Error> {
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let mut in_doubt = self.ask_about(Vec::from_iter(self.0.keys().cloned()), client).await?;
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         let mut in_doubt =
             self.ask_about(Vec::from_iter(self.kept.keys().cloned()), client).await?;
         // A cover that is gone says nothing of the folios that it stood for.
@@ -184,66 +160,16 @@ impl<K: Ord + Clone> Receipts<K> {
         if was_covered {
             in_doubt = self.ask_about(in_doubt, client).await?;
         }
-<<<<<<< HEAD
         // One with no folio is of an earlier release, and most likely not lost, so those wait their turn.
         in_doubt.sort_by_key(|it| self.kept[it].folio.is_some());
         Ok(in_doubt.split_off(in_doubt.len().saturating_sub(MOST_RECEIPTS)))
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let mut doubted = Vec::new();
-        for some in in_doubt.chunks(MOST_RECEIPTS) {
-            let receipts = Vec::from_iter(some.iter().map(|it| self.0[it].signed.clone()));
-            let lost = client.lost(key, &receipts).await?;
-            let is_lost = |paper| lost.contains(&self.0[paper].race);
-            doubted
-                .extend(some.iter().map(|it| Doubted { paper: it.clone(), is_lost: is_lost(it) }));
-        }
-        doubted.iter().for_each(|it| _ = self.0.remove(&it.paper));
-        Ok(doubted)
-=======
-        let mut doubted = Vec::new();
-        for some in in_doubt.chunks(MOST_RECEIPTS) {
-            let receipts = Vec::from_iter(some.iter().map(|it| self.kept[it].signed.clone()));
-            let lost = client.lost(key, &receipts).await?;
-            let is_lost = |paper| lost.contains(&self.kept[paper].race);
-            doubted
-                .extend(some.iter().map(|it| Doubted { paper: it.clone(), is_lost: is_lost(it) }));
-        }
-        doubted.iter().for_each(|it| _ = self.kept.remove(&it.paper));
-        Ok(doubted)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     /// Those of `papers` whose cover, or else whose folio, the league's database has not reached.
     async fn ask_about(&mut self, mut papers: Vec<K>, client: &Client) -> Result<Vec<K>, Error> {
-<<<<<<< HEAD
-        let asked = |it: &Kept| it.cover.or(it.folio);
-        let books =
-            BTreeSet::from_iter(papers.iter().filter_map(|it| Some(asked(&self.kept[it])?.book)));
-        for books in Vec::from_iter(books).chunks(MOST_RECEIPTS) {
-            let Reached { folios, cover } = client.folios(books).await?;
-            // At once, so that a check which is cut short leaves less for the next.
-            papers.retain(|paper| {
-                let Some(kept) = self.kept.get_mut(paper) else { return false };
-                let holds = |it: Folio| {
-                    folios.iter().any(|last| last.book == it.book && last.number >= it.number)
-                };
-                let is_held = asked(kept).is_some_and(holds);
-                kept.cover = cover.filter(|_| is_held).or(kept.cover);
-                !is_held
-            });
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let asked = |it: &Kept| it.cover.or(it.folio);
-        let books =
-            BTreeSet::from_iter(papers.iter().filter_map(|it| Some(asked(&self.0[it])?.book)));
-        let mut reached = BTreeMap::new();
-        for books in Vec::from_iter(books).chunks(MOST_RECEIPTS) {
-            let Reached { folios, cover } = client.folios(books).await?;
-            reached.extend(folios.into_iter().map(|it| (it.book, (it.number, cover))));
-=======
         for books in books(papers.iter().map(|it| &self.kept[it])).chunks(MOST_RECEIPTS) {
             let reached = client.folios(books).await?;
             papers.retain(|it| self.kept.get_mut(it).is_some_and(|it| !it.holds_by(&reached)));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         }
         Ok(papers)
     }

@@ -9,26 +9,12 @@ use std::thread::{Builder, JoinHandle};
 use std::time::Duration;
 use std::{fs, io};
 
-<<<<<<< HEAD
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use skidline_net::{DataFolder, RaceFile, if_there, unless_stuck, write_durably};
-use skidline_sync::{Bytes, PublicKey};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_net::{DataFolder, unless_stuck, write_durably};
-use skidline_sync::{Bytes, PublicKey};
-=======
-use skidline_net::{DataFolder, unless_stuck, write_durably};
 use skidline_sync::{Bytes, PublicKey, SecretKey};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
-<<<<<<< HEAD
-use crate::{Error, Link, LinkKind, PaperKind, Receipt, Signed};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::{Error, PaperKind, Receipt, Signed};
-=======
-use crate::{Client, Error, PaperKind, Receipt, Signed};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+use crate::{Client, Error, Link, LinkKind, PaperKind, Receipt, Signed};
 
 const DISK_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -68,7 +54,11 @@ impl Paper {
             RaceFile::Result => PaperKind::Result,
             RaceFile::Abandonment => PaperKind::Abandonment,
             RaceFile::Proof => PaperKind::Proof,
-            RaceFile::Replay | RaceFile::Rulings | RaceFile::Divergence => return None,
+            RaceFile::Replay
+            | RaceFile::Rulings
+            | RaceFile::Divergence
+            | RaceFile::Holdup
+            | RaceFile::Trace => return None,
         };
         Some(Paper { id: kind.id(&file)?, path, kind, file })
     }
@@ -130,17 +120,9 @@ impl Paper {
         read_json(&self.receipt_path()).ok()?.filter(is_its)
     }
 
-<<<<<<< HEAD
     /// Stores `receipt` beside it.
     pub fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
         write_json(self.receipt_path(), receipt)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    pub(crate) fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
-        write_signed(self.receipt_path(), receipt)
-=======
-    fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
-        write_signed(self.receipt_path(), receipt)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     fn receipt_path(&self) -> PathBuf {
@@ -151,45 +133,28 @@ impl Paper {
     }
 }
 
-<<<<<<< HEAD
-/// The saved papers of this race, in a folder that may have been used again since.
-pub(crate) fn papers_of_race(data: &DataFolder, race: &str) -> Vec<Result<Paper, Error>> {
-    let home = match data.of_race(race) {
-        Ok(home) => home,
-        Err(error) => return vec![Err(Error::Unreadable(data.path().into(), error))],
-    };
-    let mut papers = Paper::saved(data, race, home.as_ref());
-    // What is there is another race's, unless it is too damaged to say.
-    if home.is_none() && papers.is_empty() {
-        papers.extend(Paper::read(data).err().map(Err));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-fn kind(path: &Path) -> Option<PaperKind> {
-    let is_its = |kind: &PaperKind| path.file_stem().is_some_and(|it| it == kind.word());
-    [PaperKind::Result, PaperKind::Abandonment, PaperKind::Proof].into_iter().find(is_its)
-}
-
-/// Where the papers of this race are, in a folder that may have been used again since.
-pub(crate) fn folder_of_race(data: &DataFolder, race: &str) -> Result<Option<DataFolder>, Error> {
-    match data.of_race(race).map_err(|error| Error::Unreadable(Paper::path_in(data), error))? {
-        Some(its) => Ok(Some(its)),
-        // What is there is another race's, unless it is too damaged to say.
-        None => Paper::read(data).map(|_| None),
-=======
 impl Client {
-    /// Hands in the result that is in `data`, or else the record of abandonment, and then any proof of cheating.
-    /// It saves the signed receipt beside each, and gives the first. `None` if there is no paper.
+    /// Hands in the race's result, or else its records of abandonment, and then each proof of cheating. They are those in
+    /// `data`, and those that this process could not save there. It saves the signed receipt beside each, and gives the
+    /// first. `None` if there is no paper. One that fails keeps no other back. Then it offers the saved links again.
     pub async fn hand_in_saved(
         &self,
         key: &SecretKey,
         race: &str,
         data: &DataFolder,
     ) -> Result<Option<Receipt>, Error> {
-        let (its, mut first) = (folder_of_race(data, race)?, None);
-        for path in its.iter().flat_map(Paper::paths_in) {
-            let Some(paper) = Paper::at(&path)? else { continue };
-            first.get_or_insert(self.hand_in_paper(key, race, data, &paper).await?);
+        let mut answers = Vec::new();
+        for paper in Paper::unsaved(data, race) {
+            // That disk is unlikely to take a receipt, or to need one.
+            answers.push(self.send_paper(key, race, data, &paper).await.map(|it| it.0));
         }
-        Ok(first)
+        for paper in papers_of_race(data, race) {
+            answers.push(async { self.hand_in_paper(key, race, data, &paper?).await }.await);
+        }
+        if answers.is_empty() || answers.iter().any(Result::is_ok) {
+            let _no_paper_fails_for_a_link = self.offer_saved_links(key, race, data).await;
+        }
+        Ok(answers.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().next())
     }
 
     /// Hands in one paper of a race whose call is in `data`, and saves the signed receipt beside it.
@@ -200,25 +165,65 @@ impl Client {
         data: &DataFolder,
         paper: &Paper,
     ) -> Result<Receipt, Error> {
-        let call = || saved_call(data, race);
-        let (receipt, signed) =
-            self.hand_in_called(key, race, paper.kind, &paper.file, call).await?;
-        paper.save_receipt(&signed).map(|()| receipt)
+        let (receipt, signed) = self.send_paper(key, race, data, paper).await?;
+        let is_partial = paper.path().extension().is_some_and(|it| it == "partial");
+        match paper.save_receipt(&signed) {
+            // A disk that did not take the paper is not expected to take its receipt.
+            Err(error) if !is_partial => Err(error),
+            _ => Ok(receipt),
+        }
+    }
+
+    /// The same, but it does not save the receipt, and gives it as [`hand_in`](Client::hand_in) does.
+    pub async fn send_paper(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        data: &DataFolder,
+        paper: &Paper,
+    ) -> Result<(Receipt, Signed), Error> {
+        // Beside it, so that the paper does not wait for the disk, nor the call for a league that hangs.
+        let saving = begin_to_save_call(data, race);
+        let answer = self
+            .hand_in_called(key, race, paper.kind, &paper.file, || saved_call(data, race))
+            .await;
+        let _has_ended = saving.map(JoinHandle::join);
+        let _tried_again_with_the_next = save_call_again(data, race);
+        answer
+    }
+
+    /// Offers the links that are [saved](save_link) in `data` again, in case the league has lost them, or their race.
+    pub async fn offer_saved_links(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        data: &DataFolder,
+    ) -> Result<(), Error> {
+        let mut outcome = Ok(());
+        for link in saved_links(data) {
+            outcome = outcome.and(
+                self.recalling(
+                    key,
+                    || saved_call(data, race),
+                    || self.offer_link(key, race, &link),
+                )
+                .await,
+            );
+        }
+        outcome
     }
 }
 
-fn kind(path: &Path) -> Option<PaperKind> {
-    let is_its = |kind: &PaperKind| path.file_stem().is_some_and(|it| it == kind.word());
-    [PaperKind::Result, PaperKind::Abandonment, PaperKind::Proof].into_iter().find(is_its)
-}
-
-/// Where the papers of this race are, in a folder that may have been used again since.
-fn folder_of_race(data: &DataFolder, race: &str) -> Result<Option<DataFolder>, Error> {
-    match data.of_race(race).map_err(|error| Error::Unreadable(Paper::path_in(data), error))? {
-        Some(its) => Ok(Some(its)),
-        // What is there is another race's, unless it is too damaged to say.
-        None => Paper::read(data).map(|_| None),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+/// The saved papers of this race, in a folder that may have been used again since.
+fn papers_of_race(data: &DataFolder, race: &str) -> Vec<Result<Paper, Error>> {
+    let home = match data.of_race(race) {
+        Ok(home) => home,
+        Err(error) => return vec![Err(Error::Unreadable(data.path().into(), error))],
+    };
+    let mut papers = Paper::saved(data, race, home.as_ref());
+    // What is there is another race's, unless it is too damaged to say.
+    if home.is_none() && papers.is_empty() {
+        papers.extend(Paper::read(data).err().map(Err));
     }
     papers
 }
@@ -239,18 +244,10 @@ pub(crate) fn save_call_among_others(
     write_call(named_call_path(data, race), call)
 }
 
-<<<<<<< HEAD
 /// By where each should be.
 fn unsaved_calls() -> MutexGuard<'static, BTreeMap<PathBuf, Signed>> {
     static CALLS: Mutex<BTreeMap<PathBuf, Signed>> = Mutex::new(BTreeMap::new());
     CALLS.lock().expect("nothing panics while it is held")
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Option<Signed> {
-    read_signed(&named_call_path(data, race)).or_else(|| read_signed(&call_path(data)))
-=======
-fn saved_call(data: &DataFolder, race: &str) -> Option<Signed> {
-    read_signed(&named_call_path(data, race)).or_else(|| read_signed(&call_path(data)))
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 fn write_call(path: PathBuf, call: &Signed) -> Result<(), Error> {
@@ -269,12 +266,12 @@ pub fn save_call_again(data: &DataFolder, race: &str) -> Result<(), Error> {
 }
 
 /// The same on a thread of its own, if there is such a call.
-pub(crate) fn begin_to_save_call(data: &DataFolder, race: &str) -> Option<JoinHandle<()>> {
+fn begin_to_save_call(data: &DataFolder, race: &str) -> Option<JoinHandle<()>> {
     let (path, call) = unsaved_call(data, race)?;
     Builder::new().spawn(move || drop(write_call(path, &call))).ok()
 }
 
-pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Result<Option<Signed>, Error> {
+fn saved_call(data: &DataFolder, race: &str) -> Result<Option<Signed>, Error> {
     if let Some((_, call)) = unsaved_call(data, race) {
         return Ok(Some(call));
     }
@@ -288,7 +285,7 @@ pub fn save_link(data: &DataFolder, link: &Link) -> Result<(), Error> {
 }
 
 /// Those that can be read.
-pub(crate) fn saved_links(data: &DataFolder) -> Vec<Link> {
+fn saved_links(data: &DataFolder) -> Vec<Link> {
     let read = |kind| read_json(&link_path(data, kind)).ok().flatten();
     [LinkKind::Replay, LinkKind::Live].into_iter().filter_map(read).collect()
 }

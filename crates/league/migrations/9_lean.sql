@@ -1,11 +1,11 @@
 -- Keys become bytes, ratings get a mode and a season, and a race's placings become one row. `tables.rs` explains the columns.
 -- What is moved here stays plain JSON, which a packed column may hold too.
 
--- No paper can be handed in meanwhile, so no running copy may note that the league is up.
+-- Older copies have stopped. One that is only paused may not note that the league is up, since no paper can be handed in meanwhile.
 -- PostgreSQL: LOCK TABLE league IN EXCLUSIVE MODE;
 -- Nor may one write behind this. It is the order in which they take their locks, or it could deadlock with one.
 -- PostgreSQL: SELECT pg_advisory_xact_lock(126905166856194);
--- PostgreSQL: LOCK TABLE tickets, races, calls, players, papers, placings, handouts, nonces;
+-- PostgreSQL: LOCK TABLE tickets, races, calls, players, papers, placings, handouts, nonces, names;
 
 -- As SQLite has them. The last is only for this file.
 -- PostgreSQL: CREATE FUNCTION unhex(TEXT) RETURNS BYTEA IMMUTABLE LANGUAGE SQL AS $$ SELECT decode($1, 'hex') $$;
@@ -13,11 +13,11 @@
 -- PostgreSQL: CREATE FUNCTION quote(DOUBLE PRECISION) RETURNS TEXT LANGUAGE SQL AS $$ SELECT $1::TEXT $$;
 -- PostgreSQL: SET LOCAL extra_float_digits = 3;
 
--- A key takes 67 characters of a roster.
+-- A key takes 67 characters of a roster's list. The name of the build may have one in it too.
 CREATE TEMPORARY TABLE seated AS
-SELECT placings.*, (strpos(roster, key) - strpos(roster, '"keys":[')) / 67 AS seat FROM placings JOIN races ON id = race;
+SELECT placings.*, strpos(substr(roster, strpos(roster, '"keys":[')), key) / 67 AS seat FROM placings JOIN races ON id = race;
 CREATE TEMPORARY TABLE steps AS
-SELECT key, race, race || substr('01234567', seat + 1, 1) AS step FROM seated WHERE length(race) = 27;
+SELECT key, race, race || substr('0123456789abcdef', seat + 1, 1) AS step FROM seated WHERE length(race) = 27;
 
 DROP INDEX leaderboard;
 ALTER TABLE players RENAME TO fat_players;
@@ -32,6 +32,7 @@ CREATE TABLE players (
     wins INTEGER NOT NULL,
     undone INTEGER NOT NULL DEFAULT 0,
     latest BYTEA,
+    newest BYTEA,
     met BYTEA NOT NULL,
     key BYTEA NOT NULL,
     mode TEXT COLLATE "C" NOT NULL DEFAULT 'main',
@@ -50,14 +51,16 @@ CREATE INDEX leaderboard ON players (mode, season, score, key) WHERE races > 0;
 CREATE INDEX barred ON players (key, barred_until) WHERE barred_until > 0;
 
 -- An index of `players` would be written for each player of each race.
+ALTER TABLE names RENAME TO fat_names;
 CREATE TABLE names (
     mode TEXT COLLATE "C" NOT NULL,
     season TEXT COLLATE "C" NOT NULL,
     name TEXT COLLATE "C" NOT NULL,
     key BYTEA NOT NULL,
-    PRIMARY KEY (mode, season, name, key)
+    CONSTRAINT named PRIMARY KEY (mode, season, name, key)
 );
-INSERT INTO names SELECT mode, season, lower(name COLLATE "C"), key FROM players;
+INSERT INTO names SELECT 'main', '1', name, unhex(key) FROM fat_names;
+DROP TABLE fat_names;
 
 DROP TABLE placings;
 CREATE TABLE placings (
@@ -70,8 +73,9 @@ INSERT INTO placings SELECT MAX(at), race,
     unhex(string_agg(COALESCE(earlier, '0000000000000000000000000000'), '' ORDER BY seat)),
     convert_to('[' || string_agg(
         '{"note":"' || note || '","before":' || form || ',"change":{"place":' || COALESCE(CAST(place AS TEXT), 'null')
+            || CASE WHEN is_partial <> 0 THEN ',"is_partial":true' ELSE '' END
             || ',"blame":' || quote(blame) || ',"rating":' || quote(rating) || ',"uncertainty":' || quote(uncertainty)
-            || ',"fine":' || quote(fine) || ',"suspicion":' || quote(suspicion) || '}}',
+            || ',"fine":' || quote(fine) || ',"suspicion":' || quote(suspicion) || '},"fate":' || fate || '}',
         ',' ORDER BY seat) || ']', 'UTF8')
 FROM seated LEFT JOIN (SELECT key, race, lag(step) OVER (PARTITION BY key ORDER BY race) AS earlier FROM steps) AS chain USING (key, race)
 GROUP BY race;
@@ -79,6 +83,7 @@ DROP TABLE seated;
 DROP TABLE steps;
 
 DROP INDEX reported;
+DROP INDEX abandoned;
 ALTER TABLE races RENAME TO fat_races;
 CREATE TABLE races (
     id TEXT COLLATE "C" CONSTRAINT race PRIMARY KEY,
@@ -93,9 +98,10 @@ CREATE TABLE races (
     lost BIGINT NOT NULL DEFAULT 0,
     folio TEXT NOT NULL DEFAULT 'null'
 );
-INSERT INTO races (id, roster, names, state, result, since, due, lost)
-SELECT id, convert_to(roster, 'UTF8'), names, state, result, since, due, lost FROM fat_races;
+INSERT INTO races (id, roster, names, state, result, since, due, lost, folio)
+SELECT id, convert_to(roster, 'UTF8'), names, state, result, since, due, lost, folio FROM fat_races;
 CREATE INDEX reported ON races (due) WHERE state = 'reported';
+CREATE INDEX abandoned ON races (due) WHERE state = 'abandoned';
 
 ALTER TABLE papers RENAME TO fat_papers;
 CREATE TABLE papers (
@@ -135,8 +141,8 @@ CREATE TABLE tickets (
     party TEXT NOT NULL DEFAULT 'null'
 );
 -- PostgreSQL: ALTER TABLE tickets SET (fillfactor = 70);
-INSERT INTO tickets (key, life, race, seat, held_until, expires)
-SELECT unhex(key), life, race, (strpos(roster, key) - strpos(roster, '"keys":[')) / 67, held_until, expires
+INSERT INTO tickets (key, life, race, seat, signed_at, held_until, expires)
+SELECT unhex(key), life, race, strpos(substr(roster, strpos(roster, '"keys":[')), key) / 67, fat_tickets.since, held_until, expires
 FROM fat_tickets JOIN fat_races ON id = race;
 INSERT INTO tickets (key, life, race, signed_at, expires) SELECT unhex(key), life, race, held_until, expires FROM fat_tickets WHERE race = '';
 DROP TABLE fat_tickets;
@@ -158,7 +164,7 @@ CREATE TABLE handouts (
     seats SMALLINT NOT NULL,
     CONSTRAINT handout PRIMARY KEY (race, gave_up, seats)
 );
-INSERT INTO handouts SELECT race, 0, SUM(1 << ((strpos(roster, key) - strpos(roster, '"keys":[')) / 67))
+INSERT INTO handouts SELECT race, 0, SUM(1 << (strpos(substr(roster, strpos(roster, '"keys":[')), key) / 67))
 FROM fat_handouts JOIN fat_races ON id = race GROUP BY race;
 DROP TABLE fat_handouts;
 DROP TABLE fat_races;
@@ -175,9 +181,7 @@ DROP TABLE fat_nonces;
 -- The builds that the operator has named. `closed` is what the players of one are told, while they may not queue.
 CREATE TABLE builds (name TEXT PRIMARY KEY, closed TEXT);
 
-CREATE TABLE books (
-    book TEXT COLLATE "C" PRIMARY KEY,
-    number BIGINT NOT NULL
-);
+-- No paper could be handed in while this ran.
+UPDATE league SET down_until = up_at WHERE down_until < up_at;
 
 -- PostgreSQL: DROP FUNCTION quote(DOUBLE PRECISION);

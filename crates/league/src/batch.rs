@@ -11,7 +11,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::database::Database;
+use crate::database::{Database, Servers};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 
@@ -29,8 +29,17 @@ pub static BACK_ROOM: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("threads can be started")
 });
 
-<<<<<<< HEAD
-pub struct Batcher<Q, A>(mpsc::Sender<Asked<Q, A>>);
+/// So many are enough to find out that the database is back.
+const PROBES: usize = 64;
+
+/// A copy that hangs loses its locks after 3 s.
+pub const HELD_AT_MOST: Duration = Duration::from_secs(8);
+
+pub struct Batcher<Q, A> {
+    sender: mpsc::Sender<Asked<Q, A>>,
+    has_failed: Arc<AtomicBool>,
+    servers: Servers,
+}
 
 type Asked<Q, A> = ((Q, oneshot::Sender<A>), By);
 
@@ -42,19 +51,6 @@ pub enum By {
     Check,
     /// A chore or nobody. Its failure turns no player away.
     League,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub struct Batcher<Q, A>(mpsc::Sender<(Q, oneshot::Sender<A>)>);
-=======
-/// So many are enough to find out that the database is back.
-const PROBES: usize = 64;
-
-/// A copy that hangs loses its locks after 3 s.
-const HELD_AT_MOST: Duration = Duration::from_secs(8);
-
-pub struct Batcher<Q, A> {
-    sender: mpsc::Sender<(Q, oneshot::Sender<A>)>,
-    has_failed: Arc<AtomicBool>,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 /// How one kind of request is batched.
@@ -76,31 +72,24 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
         let (sender, mut receiver) = mpsc::channel::<Asked<Q, A>>(BACKLOG);
         let (database, metrics) = (database.clone(), metrics.clone());
         let has_failed = Arc::<AtomicBool>::default();
-        let batcher = Batcher { sender, has_failed: has_failed.clone() };
+        let batcher =
+            Batcher { sender, has_failed: has_failed.clone(), servers: database.servers.clone() };
         BACK_ROOM.spawn(async move {
             let mut batch = Vec::new();
             while receiver.recv_many(&mut batch, lane.most).await > 0 {
                 let (began, is_full) = (Instant::now(), batch.len() == lane.most);
-<<<<<<< HEAD
                 let [has_a_player, has_a_check] =
                     [By::Player, By::Check].map(|by| batch.iter().any(|it| it.1 == by));
                 let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).map(|it| it.0).unzip();
-                let answers = metrics.timed(lane.name, work(database.clone(), questions)).await;
+                let work = database.unless_it_moves(work(database.clone(), questions));
+                let answers = metrics.timed(lane.name, work).await;
+                has_failed.store(answers.is_none(), Relaxed);
                 if answers.is_none() {
                     database.servers.handle_failure(has_a_player.then_some(began.into_std()));
                     if has_a_check {
                         database.servers.handle_failed_check();
                     }
                 }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-                let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-                let answers = metrics.timed(lane.name, work(database.clone(), questions)).await;
-=======
-                let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-                let work = database.unless_it_moves(work(database.clone(), questions));
-                let answers = metrics.timed(lane.name, work).await;
-                has_failed.store(answers.is_none(), Relaxed);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
                 for (asker, answer) in askers.into_iter().zip(answers.unwrap_or_default()) {
                     let _hung_up = asker.send(answer);
                 }
@@ -118,15 +107,14 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
             >= if self.has_failed.load(Relaxed) { PROBES } else { BACKLOG / 2 }
     }
 
+    /// The answer for one whose question is given up.
+    pub fn turn_away(&self, by: By) -> Refusal {
+        if by == By::Player { self.servers.turn_away() } else { Refusal::Unavailable }
+    }
+
     /// For work that nobody waits for, and that may be lost.
     pub fn tell(&self, question: Q) {
-<<<<<<< HEAD
-        let _backlog_is_full = self.0.try_send(((question, oneshot::channel().0), By::League));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let _backlog_is_full = self.0.try_send((question, oneshot::channel().0));
-=======
-        let _backlog_is_full = self.sender.try_send((question, oneshot::channel().0));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        let _backlog_is_full = self.sender.try_send(((question, oneshot::channel().0), By::League));
     }
 
     /// After a refusal the work may have been done or not, so it must be safe to ask again.
@@ -136,13 +124,9 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
 
     pub async fn ask_by(&self, by: By, question: Q) -> Result<A, Refusal> {
         let (asker, answer) = oneshot::channel();
-<<<<<<< HEAD
-        self.0.try_send(((question, asker), by)).or(Err(Refusal::Unavailable))?;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        self.0.try_send((question, asker)).or(Err(Refusal::Unavailable))?;
-=======
-        self.sender.try_send((question, asker)).or(Err(Refusal::Unavailable))?;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        if self.sender.try_send(((question, asker), by)).is_err() {
+            return Err(self.turn_away(by));
+        }
         answer.await.or(Err(Refusal::Unavailable))
     }
 }

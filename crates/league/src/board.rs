@@ -14,16 +14,10 @@ use skidline_league_client::{
 use skidline_sync::{PublicKey, Seat};
 
 use crate::counting::Gist;
-use crate::database::{Database, json, list};
+use crate::database::{Database, Pooled, json, list};
 use crate::rating::Change;
-<<<<<<< HEAD
-use crate::tables::{self, Name, Paper, Player, Race};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::tables::{self, Paper, Player, Race};
-=======
-use crate::tables::{self, Bar, Paper, Placings, Player, Race, Step, packed};
+use crate::tables::{self, Bar, Name, Paper, Placings, Player, Race, Step, packed};
 pub use ladder::Ladder;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// The latest 50 races from a [`Step`] back.
 const HISTORY: &str = "WITH RECURSIVE history (step, depth) AS (
@@ -66,9 +60,9 @@ pub async fn has_players(database: &Database, board: &Board) -> Result<bool> {
 }
 
 /// A bar that was earned on one board holds on all.
-async fn with_bars(database: &Database, mut players: Vec<Player>) -> Result<Vec<Player>> {
+async fn with_bars(connection: &mut Pooled, mut players: Vec<Player>) -> Result<Vec<Player>> {
     let asked = [list(players.iter().map(|it| it.key)), 0.into()];
-    let bars: Vec<Bar> = database.connect_for_request().await?.select(Bar::AFTER, asked).await?;
+    let bars: Vec<Bar> = connection.select(Bar::AFTER, asked).await?;
     let bars = BTreeMap::from_iter(bars.into_iter().map(|it| (it.key, it.barred_until)));
     players.iter_mut().for_each(|it| it.barred_until = bars.get(&it.key).copied().unwrap_or(0));
     Ok(players)
@@ -82,28 +76,14 @@ pub async fn leaderboard(
 ) -> Result<Leaderboard> {
     let Cursor { rank, score, key } =
         after.unwrap_or(Cursor { rank: 0, score: 1e9, key: PublicKey::default() });
-<<<<<<< HEAD
-    let sql = "SELECT * FROM players WHERE races > 0 AND (score, key) < ($1, $2) ORDER BY score DESC, key DESC LIMIT $3";
-    let parameters = [score.into(), key.to_string().into(), (limit + 1).into()];
-    let mut players: Vec<Player> =
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let sql = "SELECT * FROM players WHERE races > 0 AND (score, key) < ($1, $2) ORDER BY score DESC, key DESC LIMIT $3";
-    let parameters = [score.into(), key.to_string().into(), limit.into()];
-    let players: Vec<Player> =
-=======
     let sql = "SELECT * FROM players WHERE mode = $1 AND season = $2 AND races > 0
         AND (score, key) < ($3, unhex($4)) ORDER BY score DESC, key DESC LIMIT $5";
-    let parameters = on(board, [score.into(), key.to_string().into(), limit.into()]);
-    let players: Vec<Player> =
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
-        database.connect_for_request().await?.select(sql, parameters).await?;
-<<<<<<< HEAD
+    let parameters = on(board, [score.into(), key.to_string().into(), (limit + 1).into()]);
+    let mut connection = database.connect_for_request().await?;
+    let mut players: Vec<Player> = connection.select(sql, parameters).await?;
     let has_more = players.len() > limit as usize;
     players.truncate(limit as usize);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
-    let players = with_bars(database, players).await?;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    let players = with_bars(&mut connection, players).await?;
     let players = Vec::from_iter(
         (i64::from(rank) + 1..).zip(players).map(|(rank, it)| standing(Some(rank), it)),
     );
@@ -258,13 +238,7 @@ pub async fn papers(database: &Database, id: &str) -> Result<Vec<KeptPaper>> {
         let removed = removed.into_iter().map(Seat::index).collect();
         Ok(KeptPaper { counts: result.as_ref() == Some(&slot), name: slot, kind, signers, removed })
     };
-<<<<<<< HEAD
-    let sql = "SELECT race, slot, gist, result, CASE WHEN length(slot) >= 64 THEN file ELSE substr(file, 1, 20) END AS file
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let sql = "SELECT race, slot, gist, result, CASE WHEN length(slot) = 64 THEN file ELSE substr(file, 1, 20) END AS file
-=======
-    let sql = "SELECT race, slot, gist, result, CASE WHEN length(slot) = 64 OR length(file) <= $2 THEN file ELSE substr(file, 1, 20) END AS file
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    let sql = "SELECT race, slot, gist, result, CASE WHEN length(slot) >= 64 OR length(file) <= $2 THEN file ELSE substr(file, 1, 20) END AS file
                FROM races JOIN papers ON race = id WHERE id = $1 ORDER BY slot";
     let rows: Vec<Row> = database
         .connect_for_request()
@@ -275,27 +249,8 @@ pub async fn papers(database: &Database, id: &str) -> Result<Vec<KeptPaper>> {
 }
 
 /// Some of the players whose name or key begins with `text`, the best first.
-<<<<<<< HEAD
-pub async fn search(database: &Database, text: &str) -> Result<Vec<Standing>> {
-    let text = Name::fold(&text.trim().replace(char::is_control, ""));
-    let sql = "SELECT * FROM players WHERE key IN (
-        SELECT key FROM (SELECT key FROM names WHERE name >= $1 AND name < $2 ORDER BY name LIMIT $3) AS named
-        UNION SELECT key FROM (SELECT key FROM players WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3) AS keyed
-        ) ORDER BY score DESC";
-    let parameters =
-        [text.clone().into(), format!("{text}{}", char::MAX).into(), MOST_FOUND.into()];
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub async fn search(database: &Database, text: &str) -> Result<Vec<Standing>> {
-    let text = text.trim().replace(char::is_control, "").to_ascii_lowercase();
-    let sql = "SELECT * FROM players WHERE key IN (
-        SELECT key FROM (SELECT key FROM names WHERE name >= $1 AND name < $2 ORDER BY name LIMIT $3) AS named
-        UNION SELECT key FROM (SELECT key FROM players WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3) AS keyed
-        ) ORDER BY score DESC";
-    let parameters =
-        [text.clone().into(), format!("{text}{}", char::MAX).into(), MOST_FOUND.into()];
-=======
 pub async fn search(database: &Database, board: &Board, text: &str) -> Result<Vec<Standing>> {
-    let text = text.trim().replace(char::is_control, "").to_ascii_lowercase();
+    let text = Name::fold(&text.trim().replace(char::is_control, ""));
     let sql = "SELECT * FROM players WHERE mode = $1 AND season = $2 AND key = ANY (ARRAY(
         SELECT key FROM (SELECT key FROM names WHERE mode = $1 AND season = $2 AND name >= $3 AND name < $4 ORDER BY name LIMIT $7) AS named
         UNION SELECT key FROM (SELECT key FROM players WHERE key BETWEEN unhex($5) AND unhex($6) AND mode = $1 AND season = $2 ORDER BY key LIMIT $7) AS keyed
@@ -306,21 +261,11 @@ pub async fn search(database: &Database, board: &Board, text: &str) -> Result<Ve
     let [from, to] = if is_a_key { key_range } else { Default::default() }.map(Value::from);
     let last = format!("{text}{}", char::MAX);
     let parameters = on(board, [text.clone().into(), last.into(), from, to, MOST_FOUND.into()]);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let players: Vec<Player> =
         database.connect_for_request().await?.select(sql, parameters).await?;
     // A name may have been changed since.
     let is_meant = |it: &Player| {
-<<<<<<< HEAD
-        Name::fold(&it.name).starts_with(&text)
-            || text.len() >= 6 && it.key.to_string().starts_with(&text)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        it.name.to_ascii_lowercase().starts_with(&text)
-            || text.len() >= 6 && it.key.to_string().starts_with(&text)
-=======
-        it.name.to_ascii_lowercase().starts_with(&text)
-            || is_a_key && it.key.to_string().starts_with(&text)
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        Name::fold(&it.name).starts_with(&text) || is_a_key && it.key.to_string().starts_with(&text)
     };
     Ok(players.into_iter().filter(is_meant).map(|it| standing(None, it)).collect())
 }

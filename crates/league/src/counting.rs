@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::iter::repeat;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Instant;
 
 use anyhow::Result;
 use skidline_league_client::{RaceState, Reached, Receipt, unix_ms};
@@ -17,7 +18,7 @@ use skidline_sync::{Abandonment, Bytes, LateProof, PublicKey, RaceResult, Roster
 use tokio::sync::{Mutex as Turns, OwnedSemaphorePermit, Semaphore};
 
 use crate::Settings;
-use crate::batch::{Batcher, Lane};
+use crate::batch::{Batcher, HELD_AT_MOST, Lane};
 use crate::database::{Database, list};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
@@ -28,23 +29,20 @@ use ledger::{Case, Filed, Filing, Motion};
 use probe::Probe;
 pub use verdict::Gist;
 
+/// How often a filing finds its rows taken, at least, before its player is turned away.
+const FEWEST_TRIES: u32 = 8;
+
 /// One race as this copy last filed it, for as long as requests about it keep coming.
 type Desk = Turns<Option<Race>>;
 
 pub struct Counter {
     pub probe: Probe,
     lookups: Batcher<String, Option<Race>>,
-<<<<<<< HEAD
     filings: Batcher<Filing, Filed>,
     long_races: Batcher<String, Option<Case>>,
     /// One draft at a time, until it is filed, since each may hold a core and many megabytes.
     drafter: Arc<Semaphore>,
     hearing_ms: i64,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    filings: Batcher<Filing, Filed>,
-=======
-    filings: Batcher<Filing, Option<Filed>>,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     books: Batcher<Vec<Bytes<8>>, Reached>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
     verifiers: Arc<Semaphore>,
@@ -53,20 +51,10 @@ pub struct Counter {
 
 impl Counter {
     pub fn new(settings: &Settings, database: &Database, metrics: &Metrics) -> Counter {
-<<<<<<< HEAD
-        let lookups = Lane { name: "lookups", pace_ms: 5, most: 1000 };
-        let filings = Lane { name: "filings", pace_ms: 10, most: 400 };
-        let long_races = Lane { name: "long races", pace_ms: 0, most: 1 };
-        let (hearing_ms, its) = (settings.hearing_ms(), metrics.clone());
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let lookups = Lane { name: "lookups", pace_ms: 5, most: 1000 };
-        let filings = Lane { name: "filings", pace_ms: 10, most: 400 };
-        let (hearing_ms, its) = (i64::from(settings.hearing) * 1000, metrics.clone());
-=======
         let lookups = Lane { name: "lookups", pace_ms: 15, most: 1000 };
         let filings = Lane { name: "filings", pace_ms: 40, most: 400 };
-        let (hearing_ms, its) = (i64::from(settings.hearing) * 1000, metrics.clone());
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        let long_races = Lane { name: "long races", pace_ms: 0, most: 1 };
+        let (hearing_ms, its) = (settings.hearing_ms(), metrics.clone());
         let (books, book) =
             (Lane { name: "books", pace_ms: 50, most: 5000 }, book::Book::default());
         let file = move |database, filings| {
@@ -97,14 +85,15 @@ impl Counter {
     }
 
     /// A race's eight results come together. They take turns, so that only those with a new signature are verified.
+    ///
+    /// It gives the race too, as it then is.
     pub async fn take_result(
         &self,
         id: &str,
         by: &PublicKey,
         result: RaceResult,
-    ) -> Result<Receipt, Refusal> {
+    ) -> Result<(Receipt, Race), Refusal> {
         let (desk, identity) = (self.desk(id), result.id());
-<<<<<<< HEAD
         let (race, by) = self.seat_in(id, by).await?;
         let (signers, votes) = (copies::signers(&result), copies::votes(&result));
         let has_it_all = |race: &Race| {
@@ -113,25 +102,17 @@ impl Counter {
                 && race.folio.as_ref().is_some_and(|it| it.votes == Some(votes))
                 && signers.iter().zip(kept).all(|(&its, &kept)| (its - kept).is_empty())
         };
+        let confirmed = |race: Race| Ok((receipt(&race, identity), race));
         if has_it_all(&race) {
-            return Ok(receipt(&race, identity));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let (race, _) = self.seat_in(id, by).await?;
-        if race.result == Some(identity) && race.folio.is_some() {
-            return Ok(receipt(&race, identity));
-=======
-        let (race, _) = self.seat_in(id, by).await?;
-        if let Some(receipt) = receipt_if_counted(&race, identity) {
-            return Ok(receipt);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+            return confirmed(race);
         }
         // What is on the desk now was filed since that look, so it is no older than this request.
         let mut filed = desk.lock().await;
         if let Some(race) = filed.as_ref().filter(|it| has_it_all(it)) {
-            return Ok(receipt(race, identity));
+            return confirmed(race.clone());
         }
         let paper = self.verify(&race, move |roster| verdict::of_result(&result, roster)).await?;
-        Ok(receipt(filed.insert(self.file(id, Motion::Take(paper.into(), by)).await?), identity))
+        confirmed(filed.insert(self.file(id, Motion::Take(paper.into(), by)).await?).clone())
     }
 
     pub async fn take_record(
@@ -211,10 +192,11 @@ impl Counter {
     }
 
     async fn file(&self, race: &str, motion: Motion) -> Result<Race, Refusal> {
-<<<<<<< HEAD
-        for tried in 0..=TRIES {
-            let waits = tried == TRIES;
-            let filing = |draft| Filing { race: race.into(), motion: motion.clone(), waits, draft };
+        let (mut tries, began) = (0, Instant::now());
+        // A draft may take seconds, so the time alone is no measure of how long its rows have been held.
+        while tries < FEWEST_TRIES || began.elapsed() < HELD_AT_MOST {
+            tries += 1;
+            let filing = |draft| Filing { race: race.into(), motion: motion.clone(), draft };
             let mut filed = self.filings.ask_by(motion.by(), filing(None)).await?;
             if matches!(filed, Filed::Long) {
                 let (_turn, draft) = self.draft(race, motion.clone()).await?;
@@ -226,21 +208,7 @@ impl Counter {
                 Filed::Busy | Filed::Long => {}
             }
         }
-        Err(Refusal::Unavailable)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        for tried in 0..=TRIES {
-            let filing =
-                Filing { race: race.into(), motion: motion.clone(), waits: tried == TRIES };
-            match self.filings.ask(filing).await? {
-                Filed::Done(race) => return Ok(race),
-                Filed::Refused(refusal) => return Err(refusal),
-                Filed::Busy => {}
-            }
-        }
-        Err(Refusal::Unavailable)
-=======
-        self.filings.insist(Filing { race: race.into(), motion }).await?
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        Err(self.filings.turn_away(motion.by()))
     }
 
     async fn draft(
@@ -289,11 +257,6 @@ impl Counter {
 fn seat_of(race: &Race, key: &PublicKey) -> Result<usize, Refusal> {
     let keys = race.keys().or(Err(Refusal::Unavailable))?;
     keys.iter().position(|it| it == key).ok_or(Refusal::NoSeat)
-}
-
-/// For a result with this identity, if it is the one that counts.
-pub fn receipt_if_counted(race: &Race, result: Bytes<32>) -> Option<Receipt> {
-    (race.result == Some(result) && race.folio.is_some()).then(|| receipt(race, result))
 }
 
 fn receipt(race: &Race, paper: Bytes<32>) -> Receipt {

@@ -10,7 +10,7 @@ mod pages;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,24 +22,16 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-<<<<<<< HEAD
-use tokio::io::{copy, sink};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 use skidline_league_client::{Receipt, Signed};
 use skidline_webrtc::Introducer;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+use tokio::io::{copy, sink};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::JoinSet;
-<<<<<<< HEAD
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 use tokio_util::io::InspectReader;
 use tower_http::cors::{Any, CorsLayer};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use tower_layer::Layer;
 
 use crate::League;
@@ -109,30 +101,31 @@ pub async fn serve(league: Arc<League>, listener: TcpListener, stop: impl Future
             let _place = place;
             let mut http = http1::Builder::new();
             http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(64 << 10);
-<<<<<<< HEAD
             let mut stream = TimeoutWriter::new(stream);
             stream.set_timeout(Some(IDLE));
-            let mut stream = pin!(stream);
-            if http.serve_connection(TokioIo::new(&mut stream), service).await.is_ok() {
-                let _the_clients_affair = timeout(LINGER, copy(&mut stream, &mut sink())).await;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            let _the_clients_affair = http.serve_connection(TokioIo::new(stream), service).await;
-=======
             // A room takes its connection over, which counts against the limits until it is dropped there.
             let (alive, dropped) = oneshot::channel::<()>();
-            let stream = TokioIo::new(InspectReader::new(stream, move |_| _ = alive.is_closed()));
-            let mut connection = Box::pin(http.serve_connection(stream, service).with_upgrades());
-            tokio::select! {
-                _the_clients_affair = &mut connection => drop(connection),
+            let stream = InspectReader::new(Box::pin(stream), move |_| _ = alive.is_closed());
+            let mut connection =
+                Box::pin(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
+            let served = tokio::select! {
+                served = &mut connection => served,
                 _ = drain.changed() => {
                     connection.as_mut().graceful_shutdown();
-                    let _the_clients_affair = connection.await;
+                    connection.as_mut().await
                 }
-            }
+            };
+            let rest = Pin::into_inner(connection).into_parts().filter(|_| served.is_ok());
+            let linger = async {
+                if let Some(rest) = rest {
+                    let _the_clients_affair =
+                        timeout(LINGER, copy(&mut rest.io.into_inner(), &mut sink())).await;
+                }
+                dropped.await
+            };
             tokio::select! {
-                _ = dropped => {}
+                _ = linger => {}
                 _ = drain.changed() => {}
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             }
         });
         owners.insert(task.id(), client);

@@ -75,37 +75,22 @@ pub struct Settings {
 }
 
 impl Settings {
-<<<<<<< HEAD
-    pub(crate) fn fewest(&self) -> u8 {
-        self.fewest.unwrap_or(self.seats.min(4))
+    /// In seconds, of any mode.
+    pub(crate) fn longest_race(&self) -> u32 {
+        self.modes().iter().map(|it| it.seconds).max().unwrap_or(self.seconds)
     }
 
     pub(crate) fn hearing_ms(&self) -> i64 {
         i64::from(self.hearing) * 1000
     }
 
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    pub(crate) fn fewest(&self) -> u8 {
-        self.fewest.unwrap_or(self.seats.min(4))
-    }
-
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     /// The league's key, and whether it has yet to be given a database.
     ///
     /// A key that is made here waits under another name until [`keep_key`](Settings::keep_key). So a first start that is
     /// killed can be repeated, and no later one is taken for a first.
     pub(crate) fn key(&self) -> Result<(SecretKey, bool)> {
-<<<<<<< HEAD
-        let path = self.key.clone().unwrap_or_else(|| self.data.join(KEY));
-        if self.key.is_some() || exists(&path)? {
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let path = self.key.clone().unwrap_or_else(|| self.data.join(KEY));
-        if self.key.is_some() || path.exists() {
-=======
         let path = self.key_path();
-        if self.key.is_some() || path.exists() {
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        if self.key.is_some() || exists(&path)? {
             return Ok((read_key(&path)?, false));
         }
         let new = self.folder()?.join(NEW_KEY);

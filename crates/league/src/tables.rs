@@ -8,15 +8,8 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-<<<<<<< HEAD
-use skidline_league_client::{Call, Folio, LinkKind, RaceState};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_league_client::{Call, Folio, LinkKind, RaceState};
-use skidline_sync::{Bytes, Life, PublicKey};
-=======
 use serde_json::Value;
 use skidline_league_client::{Board, Call, Folio, LinkKind, RaceState};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use skidline_sync::{Bytes, Life, PublicKey, Seats};
 
 use crate::counting::Gist;
@@ -48,7 +41,7 @@ pub fn face(key: &PublicKey) -> Face {
 /// Each leads to the one before. An index by player would have a page written for each seat of each race.
 pub type Step = Bytes<14>;
 
-pub fn step(race: &str, seat: usize) -> Option<Step> {
+fn step(race: &str, seat: usize) -> Option<Step> {
     format!("{race}{seat:x}").parse().ok()
 }
 
@@ -70,8 +63,10 @@ pub struct Player {
     pub met: Vec<Face>,
     /// The race that was counted last.
     pub latest: Option<Step>,
+    /// The newest that has been counted, if that is not the latest.
+    pub newest: Option<Step>,
 }
-table!(Player, "players", "key, mode, season", name rating uncertainty fine suspicion races wins undone score barred_until met latest; bytes: key met latest);
+table!(Player, "players", "key, mode, season", name rating uncertainty fine suspicion races wins undone score barred_until met latest newest; bytes: key met latest newest);
 
 impl Player {
     /// The rivals of about eight races.
@@ -85,26 +80,26 @@ impl Player {
     }
 
     pub fn new(board: Board, key: PublicKey) -> Player {
-        let (name, form, met, latest) = Default::default();
-        Player { key, board, name, score: Form::score(&form), form, barred_until: 0, met, latest }
+        let (name, form, met, latest, newest) = Default::default();
+        let score = Form::score(&form);
+        Player { key, board, name, score, form, barred_until: 0, met, latest, newest }
+    }
+
+    /// Puts a race that is counted for the first time into its history, and gives the step before. The newest race names it.
+    pub fn enter(&mut self, race: &Race, seat: usize) -> Step {
+        let (before, newest) = (self.latest, self.newest.or(self.latest));
+        self.newest = newest.filter(|it| it.to_string() > race.id);
+        if self.newest.is_none() {
+            self.name.clone_from(&race.names[seat]);
+        }
+        self.latest = step(&race.id, seat).or(before);
+        before.unwrap_or_default()
     }
 }
 
-<<<<<<< HEAD
-/// A name that a player has had, [folded](Name::fold) for the search.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub struct Name {
-    pub name: String,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-/// A name that a player has had, with ASCII in lower case, for the search.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub struct Name {
-    pub name: String,
-=======
 /// A key may not queue in any mode, for what it did on some board.
 #[derive(Deserialize)]
 pub struct Bar {
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     pub key: PublicKey,
     pub barred_until: i64,
 }
@@ -115,7 +110,7 @@ impl Bar {
         WHERE key IN KEYS($1) AND barred_until > 0 AND barred_until > $2 ORDER BY barred_until";
 }
 
-/// A name that a player has had, with ASCII in lower case, for the search.
+/// A name that a player has had, [folded](Name::fold) for the search.
 #[derive(Serialize)]
 pub struct Name {
     #[serde(flatten)]
@@ -127,13 +122,7 @@ table!(Name, "names", "mode, season, name, key", ; bytes: key);
 
 impl Name {
     pub fn of(Player { board, name, key, .. }: &Player) -> Name {
-        Name { board: board.clone(), name: name.to_ascii_lowercase(), key: *key }
-    }
-}
-
-impl Name {
-    pub fn of(player: &Player) -> Name {
-        Name { name: Name::fold(&player.name), key: player.key }
+        Name { board: board.clone(), name: Name::fold(name), key: *key }
     }
 
     /// In lower case. It goes by way of the upper, since a capital may have two small forms.
@@ -252,6 +241,18 @@ pub struct Paper {
 }
 table!(Paper, "papers", "race, slot", file gist; bytes: file);
 
+impl Paper {
+    /// Its identity, if it is a result.
+    pub fn result(&self) -> Option<Bytes<32>> {
+        self.slot.split('.').next()?.parse().ok()
+    }
+
+    /// The seat that handed it in, if it is a further copy of a result.
+    pub fn brought_by(&self) -> Option<usize> {
+        self.slot.split('.').nth(2)?.parse().ok()
+    }
+}
+
 /// What a race did to its players, so that it can be undone. Both lists are in seat order.
 #[derive(Serialize, Deserialize)]
 pub struct Placings {
@@ -264,18 +265,6 @@ pub struct Placings {
     pub at: i64,
 }
 table!(Placings, "placings", "race", earlier seats at; bytes: earlier seats);
-
-impl Paper {
-    /// Its identity, if it is a result.
-    pub fn result(&self) -> Option<Bytes<32>> {
-        self.slot.split('.').next()?.parse().ok()
-    }
-
-    /// The seat that handed it in, if it is a further copy of a result.
-    pub fn brought_by(&self) -> Option<usize> {
-        self.slot.split('.').nth(2)?.parse().ok()
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 pub struct Placing {
@@ -338,8 +327,7 @@ pub struct Ticket {
 // It has no field `race`, so it leaves that column null.
 table!(Ticket, "tickets", "key", life race signed_at expires since name mode build delays address rating met origin only_via goes_far party; bytes: key met);
 
-<<<<<<< HEAD
-/// A life that has been called. Its ticket says so only until the key's next life enters.
+/// A life that has been called. Its [`Stub`] says so only until the key's next life enters.
 #[derive(Serialize, Deserialize)]
 pub struct CalledLife {
     pub id: Bytes<16>,
@@ -353,12 +341,6 @@ impl CalledLife {
     }
 }
 
-/// This player was given its call in time for the start.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-/// This player was given its call in time for the start.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-=======
 /// What every row of `tickets` has, and all that is left of a [`Ticket`] that no longer waits.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Stub {
@@ -380,7 +362,6 @@ table!(Stub, "tickets", "key", life race seat signed_at held_until expires; byte
 
 /// These seats were given their call in time for the start, or have said that they gave up on the race. A race may have several of each.
 #[derive(Serialize, Deserialize)]
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 pub struct Handout {
     pub race: String,
     #[serde(with = "flag")]
@@ -389,10 +370,6 @@ pub struct Handout {
 }
 table!(Handout, "handouts", "race, gave_up, seats",);
 
-<<<<<<< HEAD
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-#[derive(Serialize, Deserialize)]
-=======
 impl Handout {
     pub fn seats(all: &[Handout], race: &str, gave_up: bool) -> Seats {
         let its = all.iter().filter(|it| it.race == race && it.gave_up == gave_up);
@@ -400,7 +377,6 @@ impl Handout {
     }
 }
 
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SignedCall {
     pub race: String,

@@ -17,7 +17,7 @@ use crate::timing::{PROBES, earliest};
 const BINDING: [u8; 8] = [0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42];
 const BETWEEN_PROBES: Duration = Duration::from_millis(20);
 
-/// An HTTP client that trusts the system's authorities, or else only the one in `pem`.
+/// An HTTP client that trusts the system's authorities, or else only the certificate in `pem` and those that it has issued.
 ///
 /// It follows no redirect, so that only the server that was asked can answer.
 pub fn http_client(pem: Option<&[u8]>) -> reqwest::Result<reqwest::Client> {
@@ -31,7 +31,11 @@ pub fn http_client(pem: Option<&[u8]>) -> reqwest::Result<reqwest::Client> {
         builder.timeout(PATIENCE).connect_timeout(PATIENCE / 5)
     };
     match pem {
-        Some(pem) => builder().tls_certs_only(Certificate::from_pem_bundle(pem)?).build(),
+        Some(pem) => match crate::trust::only(pem) {
+            Some(tls) => builder().tls_backend_preconfigured(tls).build(),
+            // This says what is wrong with it.
+            None => builder().tls_certs_only([Certificate::from_der(pem)?]).build(),
+        },
         // A system that knows no authority can still speak plain HTTP.
         None => builder().build().or_else(|_| builder().tls_certs_only([]).build()),
     }

@@ -14,40 +14,20 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-<<<<<<< HEAD
-use skidline_league_client::{RaceState, paper_id, unix_ms};
+use skidline_league_client::{Board, RaceState, paper_id, unix_ms};
 use skidline_sync::{Bytes, PublicKey, RaceResult, Seats};
 use sqlx::AnyConnection;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_league_client::{RaceState, paper_id, unix_ms};
-use skidline_sync::{PublicKey, Seats};
-=======
-use skidline_league_client::{Board, RaceState, paper_id, unix_ms};
-use skidline_sync::{PublicKey, Seats};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 use super::book::Book;
 use super::copies;
 use super::verdict::{Gist, blame, cheaters, judge};
-<<<<<<< HEAD
 use crate::batch::By;
-use crate::database::{Connection, Database, Transaction, json, list};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::database::{Database, Transaction, json, list};
-=======
-use crate::database::{Database, Transaction, json, list, overwrite};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+use crate::database::{Connection, Database, Transaction, json, list, overwrite};
 use crate::metrics::Metrics;
 use crate::rating::{Change, Fate, Form, Note, rate};
 use crate::refusal::Refusal;
-<<<<<<< HEAD
-use crate::tables::{Handout, Name, Paper, Placing, Player, Race, Stamp, face};
+use crate::tables::{Handout, Name, Paper, Placing, Placings, Player, Race, Stamp, face, packed};
 use crate::uptime::Uptime;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use crate::tables::{Handout, Name, Paper, Placing, Player, Race, face};
-=======
-use crate::tables::{Handout, Name, Paper, Placing, Placings, Player, Race, face, step};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// Liars who hold a quorum could sign any number. Beyond these, one is kept only if it has news, or is the first further copy that its seat brings.
 const MOST_RESULTS: usize = 3;
@@ -58,20 +38,11 @@ const PUT_OFF_MS: i64 = 60_000;
 const NO_SHOW_BAR_MS: i64 = 60_000;
 const CHEAT_BAR_MS: i64 = 24 * 3_600_000;
 
-#[derive(Clone)]
 pub struct Filing {
     pub race: String,
     pub motion: Motion,
-<<<<<<< HEAD
-    /// For rows that another copy holds.
-    pub waits: bool,
     /// What its motion comes to, if it was [`Filed::Long`].
     pub draft: Option<Box<long::Draft>>,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    /// For rows that another copy holds.
-    pub waits: bool,
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }
 
 #[derive(Clone)]
@@ -93,36 +64,23 @@ impl Motion {
     }
 }
 
-<<<<<<< HEAD
 pub enum Filed {
     /// The race as it then is.
     Done(Race),
-    /// Another copy held the race or one of its players, or the batch had no room.
+    /// Another copy held the race or one of its players, a player had no row yet, or the batch had no room.
     Busy,
     /// The race's papers take too long to judge in a transaction, so it needs a draft.
     Long,
     Refused(Refusal),
 }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-pub enum Filed {
-    /// The race as it then is.
-    Done(Race),
-    /// Another copy held the race, or one of its players.
-    Busy,
-    Refused(Refusal),
-}
-=======
-/// The race as it then is.
-pub type Filed = Result<Race, Refusal>;
 
 /// The locked players of one board.
 type Players = BTreeMap<PublicKey, Player>;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// A race, and what is to be done with it.
 pub struct Case {
     race: Race,
-    /// The length of the papers that the database has of it.
+    /// The length of the papers that the database has of it, or a little more.
     kept_bytes: usize,
     /// In seat order.
     keys: Vec<PublicKey>,
@@ -132,15 +90,9 @@ pub struct Case {
     /// Of the papers that are yet to be saved.
     new_slots: BTreeSet<String>,
     /// What it has done to its players so far.
-<<<<<<< HEAD
-    placings: Vec<Placing>,
+    placings: Option<Placings>,
     /// Whether a receipt is due that the race's folio may not cover.
     is_to_stamp: bool,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    placings: Vec<Placing>,
-=======
-    placings: Option<Placings>,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     is_to_rate: bool,
     /// Whether more has come than proofs, which leave the order as it is.
     is_to_judge: bool,
@@ -153,18 +105,18 @@ pub struct Case {
     fault: Option<anyhow::Error>,
 }
 
-/// It answers none for a race that another copy holds, or one of whose players.
+/// It waits for no row that another copy holds. Or else a few busy players, who are in every batch, would have all copies
+/// count one after another.
 pub async fn file(
     database: Database,
     mut filings: Vec<Filing>,
     hearing_ms: i64,
     book: Book,
     metrics: Metrics,
-) -> Result<Vec<Option<Filed>>> {
+) -> Result<Vec<Filed>> {
     let mut transaction = database.begin().await?;
-<<<<<<< HEAD
     let races = Vec::from_iter(filings.iter().map(|it| &it.race[..]));
-    let mut cases = open(&mut transaction, &races, lock).await?;
+    let mut cases = open(&mut transaction, &races, " FOR UPDATE SKIP LOCKED").await?;
     let mut answers = long::admit(&mut filings, &mut cases);
     read_pasts(&mut transaction, &mut cases).await?;
     let now = unix_ms();
@@ -172,88 +124,30 @@ pub async fn file(
         if let Some(case) = cases.get_mut(&filing.race).filter(|it| !it.is_concluded) {
             *answer = case.hear(&filing.motion, now, hearing_ms).err().map(Filed::Refused);
         }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let (mut cases, now) = (open(&mut transaction, &filings, lock).await?, unix_ms());
-    let mut refusals = Vec::new();
-    for filing in &filings {
-        let case = cases.get_mut(&filing.race).filter(|it| it.fault.is_none());
-        refusals.push(match (case, &filing.motion) {
-            (Some(case), Motion::Take(paper)) => case.take(paper, now, hearing_ms).err(),
-            (Some(case), &Motion::Close { had_an_outage }) => {
-                case.close(had_an_outage, now);
-                None
-            }
-            (None, _) => None,
-        });
-=======
-    let (mut cases, now) = (open(&mut transaction, &filings).await?, unix_ms());
-    let mut refusals = Vec::new();
-    for filing in &filings {
-        let case = cases.get_mut(&filing.race).filter(|it| it.fault.is_none());
-        refusals.push(match (case, &filing.motion) {
-            (Some(case), Motion::Take(paper)) => case.take(paper, now, hearing_ms).err(),
-            (Some(case), &Motion::Close { had_an_outage }) => {
-                case.close(had_an_outage, now);
-                None
-            }
-            (None, _) => None,
-        });
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
-<<<<<<< HEAD
     cases.values_mut().for_each(|it| it.conclude(now));
-    let keys = cases.values().filter(|it| it.is_to_rate).flat_map(|it| it.keys.clone()).collect();
-    let mut players = lock_players(&mut transaction, keys, lock).await?;
-    cases.retain(|_, it| !it.is_to_rate || it.keys.iter().all(|key| players.contains_key(key)));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let keys = cases.values().filter(|it| it.is_to_rate).flat_map(|it| it.keys.clone()).collect();
-    let mut players = lock_players(&mut transaction, keys, lock).await?;
-    cases.retain(|_, it| !it.is_to_rate || it.keys.iter().all(|key| players.contains_key(key)));
-=======
     let (mut boards, missing) = lock_players(&mut transaction, &cases).await?;
     cases.retain(|_, it| {
         !it.is_to_rate || it.keys.iter().all(|key| boards[&it.race.board].contains_key(key))
     });
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let handouts = handouts(&mut transaction, &cases).await?;
-    let latest = latest_races(&mut transaction, &cases).await?;
 
-    let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
-<<<<<<< HEAD
-    let folio = match cases.values().any(Case::is_to_save) {
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let is_to_save = |it: &Case| {
-        it.is_to_rate || !it.new_slots.is_empty() || it.race.folio.is_none() && it.fault.is_none()
-    };
-    let folio = match cases.values().any(is_to_save) {
-=======
     // Each player that is rated, with the name that the search has for it.
     let mut old_names = BTreeMap::new();
-    let is_to_save = |it: &Case| {
-        it.is_to_rate || !it.new_slots.is_empty() || it.race.folio.is_none() && it.fault.is_none()
-    };
-    let folio = match cases.values().any(is_to_save) {
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
+    let folio = match cases.values().any(Case::is_to_save) {
         true => Some(book.turn(&mut transaction).await?),
         false => transaction.vouch().await.map(|()| None)?,
     };
     for case in cases.values_mut().filter(|it| it.is_to_save()) {
         if case.is_to_rate {
-<<<<<<< HEAD
-            match case.rate(&mut players, (&handouts, &latest), now) {
-                Ok(rated) => placings.extend(rated),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            match case.rate(&mut players, &handouts, now) {
-                Ok(rated) => placings.extend(rated),
-=======
-            let (board, keys) = (case.race.board.clone(), &case.keys);
+            let board = &case.race.board;
             let players = boards.entry(board.clone()).or_default();
-            for key in keys {
+            for key in &case.keys {
                 old_names.entry((board.clone(), *key)).or_insert_with(|| players[key].name.clone());
             }
             match case.rate(players, &handouts, now) {
                 Ok(rated) => placings.push(rated),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
                 Err(fault) => {
                     case.fault = Some(fault);
                     continue;
@@ -263,13 +157,6 @@ pub async fn file(
         let (result, (signers, votes)) = (case.race.result, std::mem::take(&mut case.signed));
         case.race.folio = folio.map(|folio| Stamp { folio, result, signers, votes });
         papers.extend(case.papers.drain(..).filter(|it| case.new_slots.contains(&it.slot)));
-<<<<<<< HEAD
-        races.push(case.race.clone());
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        case.race.folio = folio;
-        races.push(case.race.clone());
-=======
-        case.race.folio = folio;
         // Its roster stays as it is.
         races.push(Race { roster: String::new(), ..case.race.clone() });
     }
@@ -278,20 +165,7 @@ pub async fn file(
         let player = boards.get_mut(&board).and_then(|it| it.remove(&key));
         names.extend(player.iter().filter(|it| it.name != name).map(Name::of));
         rated.extend(player);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
-<<<<<<< HEAD
-    let rated = BTreeSet::from_iter(placings.iter().map(|it| it.key));
-    let rated = Vec::from_iter(rated.iter().filter_map(|key| players.remove(key)));
-    let renamed = rated.iter().filter(|it| old_names.get(&it.key) != Some(&it.name));
-    let names = renamed.map(Name::of);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let rated = BTreeSet::from_iter(placings.iter().map(|it| it.key));
-    let rated = Vec::from_iter(rated.iter().filter_map(|key| players.remove(key)));
-    let renamed = rated.iter().filter(|it| old_names.get(&it.key) != Some(&it.name));
-    let names = renamed.map(|it| Name { name: it.name.to_ascii_lowercase(), key: it.key });
-=======
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     transaction.put(&rated).await?;
     transaction.insert::<_, Value>(&names, "NOTHING").await?;
     transaction.put(&papers).await?;
@@ -315,34 +189,19 @@ pub async fn file(
             metrics.rated.get_or_create(&[("state", state)]).inc();
         }
     }
-<<<<<<< HEAD
+    if !missing.is_empty() {
+        enrol(&database, missing).await?;
+    }
     let answer = |(filing, answer): (&Filing, _)| match (cases.get(&filing.race), answer) {
         (_, Some(put_off @ (Filed::Busy | Filed::Long))) => put_off,
         (None, _) => Filed::Busy,
         (Some(Case { fault: Some(_), .. }), _) => Filed::Refused(Refusal::Unavailable),
         (Some(_), Some(refusal)) => refusal,
         (Some(case), None) => Filed::Done(case.race.clone()),
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let answer = |(filing, refusal): (&Filing, _)| match (cases.get(&filing.race), refusal) {
-        (None, _) => Filed::Busy,
-        (Some(Case { fault: Some(_), .. }), _) => Filed::Refused(Refusal::Unavailable),
-        (Some(_), Some(refusal)) => Filed::Refused(refusal),
-        (Some(case), None) => Filed::Done(case.race.clone()),
-=======
-    if !missing.is_empty() {
-        enrol(&database, missing).await?;
-    }
-    let answer = |(filing, refusal): (&Filing, _)| match (cases.get(&filing.race), refusal) {
-        (None, _) => None,
-        (Some(Case { fault: Some(_), .. }), _) => Some(Err(Refusal::Unavailable)),
-        (Some(_), Some(refusal)) => Some(Err(refusal)),
-        (Some(case), None) => Some(Ok(case.race.clone())),
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     };
     Ok(filings.iter().zip(answers).map(answer).collect())
 }
 
-<<<<<<< HEAD
 /// It reads no paper yet.
 async fn open(
     connection: &mut Connection<impl DerefMut<Target = AnyConnection>>,
@@ -353,72 +212,17 @@ async fn open(
     struct Kept {
         race: String,
         bytes: usize,
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-async fn open(
-    transaction: &mut Transaction,
-    filings: &[Filing],
-    lock: &str,
-) -> Result<BTreeMap<String, Case>> {
-    let sql = format!("SELECT * FROM races WHERE id IN LIST($1) ORDER BY id {lock}");
-    let mut cases = BTreeMap::new();
-    for race in transaction.select::<Race>(&sql, [list(filings.iter().map(|it| &it.race))]).await? {
-        let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
-        let (papers, new_slots, placings, is_to_rate, is_to_judge) = Default::default();
-        let case = Case { race, keys, papers, new_slots, placings, is_to_rate, is_to_judge, fault };
-        cases.insert(case.race.id.clone(), case);
-=======
-async fn open(transaction: &mut Transaction, filings: &[Filing]) -> Result<BTreeMap<String, Case>> {
-    let sql = "SELECT * FROM races WHERE id IN LIST($1) FOR UPDATE SKIP LOCKED";
-    let mut cases = BTreeMap::new();
-    for race in transaction.select::<Race>(sql, [list(filings.iter().map(|it| &it.race))]).await? {
-        let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
-        let (papers, new_slots, placings, is_to_rate, is_to_judge) = Default::default();
-        let case = Case { race, keys, papers, new_slots, placings, is_to_rate, is_to_judge, fault };
-        cases.insert(case.race.id.clone(), case);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
-<<<<<<< HEAD
-    let sql = format!("SELECT * FROM races WHERE id IN LIST($1) ORDER BY id {lock}");
+    let sql = format!("SELECT * FROM races WHERE id IN LIST($1) ORDER BY id{lock}");
     let races: Vec<Race> = connection.select(&sql, [list(races)]).await?;
     let mut cases = BTreeMap::from_iter(races.into_iter().map(|it| (it.id.clone(), Case::of(it))));
     if let Some(known) = with_a_past(&cases) {
-        let sql = "SELECT race, SUM(octet_length(file)) AS bytes FROM papers WHERE race IN LIST($1) GROUP BY race";
-        for Kept { race, bytes } in connection.select(sql, [known]).await? {
+        // One that is packed may stand for the longest that is.
+        let sql = "SELECT race, CAST(SUM(CASE WHEN octet_length(file) > $2 THEN octet_length(file) ELSE $2 END) AS BIGINT) AS bytes
+            FROM papers WHERE race IN LIST($1) GROUP BY race";
+        for Kept { race, bytes } in connection.select(sql, [known, packed::LONGEST.into()]).await? {
             cases.get_mut(&race).context("a stray row")?.kept_bytes = bytes;
         }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    // Nearly every race is either new, or has just this result already.
-    let needs_its_past = |filing: &&Filing| {
-        cases.get(&filing.race).is_some_and(|case| {
-            case.race.state != RaceState::Open
-                && !matches!(&filing.motion, Motion::Take(it) if case.is_counted(it))
-        })
-    };
-    let known = Vec::from_iter(filings.iter().filter(needs_its_past).map(|it| &it.race));
-    if !known.is_empty() {
-        let sql = "SELECT * FROM papers WHERE race IN LIST($1)";
-        share_out(transaction.select(sql, [list(&known)]).await?, &mut cases, |it| &mut it.papers)?;
-        let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
-        let placings = transaction.select(sql, [list(&known)]).await?;
-        share_out(placings, &mut cases, |it| &mut it.placings)?;
-=======
-    // Nearly every race is either new, or has just this result already.
-    let needs_its_past = |filing: &&Filing| {
-        cases.get(&filing.race).is_some_and(|case| {
-            case.race.state != RaceState::Open
-                && !matches!(&filing.motion, Motion::Take(it) if case.is_counted(it))
-        })
-    };
-    let known = Vec::from_iter(filings.iter().filter(needs_its_past).map(|it| &it.race));
-    if !known.is_empty() {
-        let sql = "SELECT * FROM papers WHERE race IN LIST($1)";
-        share_out(transaction.select(sql, [list(&known)]).await?, &mut cases, |it, row| {
-            it.papers.push(row)
-        })?;
-        let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
-        let placings = transaction.select(sql, [list(&known)]).await?;
-        share_out(placings, &mut cases, |it, row| it.placings = Some(row))?;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
     Ok(cases)
 }
@@ -429,10 +233,12 @@ async fn read_pasts(
 ) -> Result<()> {
     let Some(known) = with_a_past(cases) else { return Ok(()) };
     let sql = "SELECT * FROM papers WHERE race IN LIST($1)";
-    share_out(connection.select(sql, [known.clone()]).await?, cases, |it| &mut it.papers)?;
+    share_out(connection.select(sql, [known.clone()]).await?, cases, |it, row| {
+        it.papers.push(row)
+    })?;
     let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
-    share_out(connection.select(sql, [known]).await?, cases, |it| &mut it.placings)?;
-    let has_placed = |it: &Case| it.placings.iter().any(|it| it.change.place.is_some());
+    share_out(connection.select(sql, [known]).await?, cases, |it, row| it.placings = Some(row))?;
+    let has_placed = |it: &Case| it.placings().iter().any(|it| it.change.place.is_some());
     for case in cases.values_mut().filter(|it| !it.is_concluded && has_placed(it)) {
         case.old_papers.clone_from(&case.papers);
     }
@@ -476,31 +282,7 @@ async fn handouts(
     transaction.select("SELECT * FROM handouts WHERE race IN LIST($1)", [list(races)]).await
 }
 
-<<<<<<< HEAD
-/// For the players who have been rated in a race newer than one of these, the newest. That has given them their name.
-async fn latest_races(
-    transaction: &mut Transaction,
-    cases: &BTreeMap<String, Case>,
-) -> Result<BTreeMap<PublicKey, String>> {
-    #[derive(Deserialize)]
-    struct Latest {
-        key: PublicKey,
-        race: String,
-    }
-    let new = cases.values().filter(|it| it.is_to_rate && it.placings.is_empty());
-    let Some(oldest) = new.clone().next() else { return Ok(BTreeMap::new()) };
-    let sql = "SELECT key, MAX(race) AS race FROM placings WHERE key IN LIST($1) AND race > $2 GROUP BY key";
-    let parameters = [list(new.flat_map(|it| &it.keys)), oldest.race.id.as_str().into()];
-    let latest = transaction.select::<Latest>(sql, parameters).await?;
-    Ok(latest.into_iter().map(|it| (it.key, it.race)).collect())
-}
-
-/// Only a row can be locked, so new players get theirs first.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-/// Only a row can be locked, so new players get theirs first.
-=======
 /// The players of the races that are to be rated, and those that are held or have no row.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 async fn lock_players(
     transaction: &mut Transaction,
     cases: &BTreeMap<String, Case>,
@@ -613,9 +395,13 @@ impl Case {
         Ok(())
     }
 
+    /// In seat order, or empty if it has never been rated.
+    fn placings(&self) -> &[Placing] {
+        self.placings.as_ref().map_or(&[], |it| &it.seats)
+    }
+
     fn rated_by(&self) -> Option<Vec<Fate>> {
-        let placing = |key| self.placings.iter().find(|it| it.key == key);
-        self.keys.iter().map(|&it| placing(it).map(Placing::fate)).collect()
+        Some(self.placings.as_ref()?.seats.iter().map(Placing::fate).collect())
     }
 
     fn is_counted(&self, paper: &Paper) -> bool {
@@ -773,31 +559,9 @@ impl Case {
     }
 
     /// If it fails, it has changed none of `players`.
-<<<<<<< HEAD
-    fn rate(
-        &self,
-        players: &mut BTreeMap<PublicKey, Player>,
-        (handouts, latest): (&[Handout], &BTreeMap<PublicKey, String>),
-        now: i64,
-    ) -> Result<Vec<Placing>> {
+    fn rate(&self, players: &mut Players, handouts: &[Handout], now: i64) -> Result<Placings> {
         let (keys, state, fates) = (&self.keys, self.race.state, &self.fates);
-        let earlier = |key: &PublicKey| self.placings.iter().find(|it| it.key == *key);
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    fn rate(
-        &mut self,
-        players: &mut BTreeMap<PublicKey, Player>,
-        handouts: &[Handout],
-        now: i64,
-    ) -> Result<Vec<Placing>> {
-        let keys = &self.keys;
-        let earlier = |key: &PublicKey| self.placings.iter().find(|it| it.key == *key);
-=======
-    fn rate(&mut self, players: &mut Players, handouts: &[Handout], now: i64) -> Result<Placings> {
-        let keys = &self.keys;
-        let earlier = |key: &PublicKey| {
-            self.placings.as_ref()?.seats.get(keys.iter().position(|it| it == key)?)
-        };
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        let earlier = |key: &PublicKey| self.placings().get(keys.iter().position(|it| it == key)?);
         let form = |key| earlier(key).map(|it| it.before).or(players.get(key).map(|it| it.form));
         let forms: Option<Vec<_>> = keys.iter().map(form).collect();
         let forms =
@@ -808,18 +572,10 @@ impl Case {
             .is_some_and(|was| was.iter().zip(fates).all(|(was, is)| was.order() == is.order()));
         ensure!(fates.len() == keys.len() && self.race.names.len() == keys.len(), "seats differ");
 
-<<<<<<< HEAD
-        let (mut placings, mut rated) = (Vec::new(), Vec::new());
-        for (seat, change) in rate(&forms, fates).into_iter().enumerate() {
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        let (mut placings, mut rated) = (Vec::new(), Vec::new());
-        for (seat, change) in rate(&forms, &fates).into_iter().enumerate() {
-=======
         let told = Handout::seats(handouts, &self.race.id, false);
         let mut steps = self.placings.as_ref().map_or(Vec::new(), |it| it.earlier.clone());
         let (mut seats, mut rated) = (Vec::new(), Vec::new());
-        for (seat, change) in rate(&forms, &fates).into_iter().enumerate() {
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+        for (seat, change) in rate(&forms, fates).into_iter().enumerate() {
             ensure!(change.is_finite(), "it would change seat {seat} by {change:?}");
             let (key, fate, note) = (keys[seat], fates[seat], fates[seat].note);
             let change = match earlier(&key).filter(|_| is_as_it_was).map(|it| it.change) {
@@ -849,63 +605,22 @@ impl Case {
                 Note::Cheated if is_new_note => now + CHEAT_BAR_MS,
                 _ => 0,
             });
-<<<<<<< HEAD
-            if self.placings.is_empty() {
-                if latest.get(&key).is_none_or(|it| *it < self.race.id) {
-                    player.name.clone_from(&self.race.names[seat]);
-                }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            if self.placings.is_empty() {
-                player.name.clone_from(&self.race.names[seat]);
-=======
             if self.placings.is_none() {
-                steps.push(player.latest.unwrap_or_default());
-                player.latest = step(&self.race.id, seat).or(player.latest);
-                player.name.clone_from(&self.race.names[seat]);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+                steps.push(player.enter(&self.race, seat));
                 player.met.extend(keys.iter().filter(|&&it| it != key).map(face));
                 player.met.drain(..player.met.len().saturating_sub(Player::RIVALS_KEPT));
             }
-<<<<<<< HEAD
-            placings.push(Placing {
-                race: self.race.id.clone(),
-                key,
+            let is_more_than_a_place =
+                fate.team.is_some() || fate.pairs.is_some() || fate.is_cut_short;
+            seats.push(Placing {
                 note,
                 before,
                 change,
-                fate: (fate.team.is_some() || fate.pairs.is_some() || fate.is_cut_short)
-                    .then_some(fate),
-                at: now,
+                fate: is_more_than_a_place.then_some(fate),
             });
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            placings.push(Placing {
-                race: self.race.id.clone(),
-                key,
-                note,
-                before,
-                change,
-                fate: (fate.team.is_some() || fate.pairs.is_some()).then_some(fate),
-                at: now,
-            });
-=======
-            let fate = (fate.team.is_some() || fate.pairs.is_some()).then_some(fate);
-            seats.push(Placing { note, before, change, fate });
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             rated.push((key, player));
         }
         players.extend(rated);
-<<<<<<< HEAD
-        Ok(placings)
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        if self.is_to_judge {
-            (self.race.state, self.race.result, self.race.since) = (state, result, now);
-        }
-        Ok(placings)
-=======
-        if self.is_to_judge {
-            (self.race.state, self.race.result, self.race.since) = (state, result, now);
-        }
         Ok(Placings { race: self.race.id.clone(), earlier: steps, seats, at: now })
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 }

@@ -141,7 +141,7 @@ async fn hand_in_result(
     Path(race): Path<String>,
     request: ByPlayer<LONG>,
 ) -> Result<Json<Signed>, Refusal> {
-    let receipt =
+    let (receipt, _) =
         league.counter.take_result(&race_id(race)?, &request.key, request.read()?).await?;
     Ok(Json(league.seal(&receipt)))
 }

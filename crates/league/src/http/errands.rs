@@ -1,13 +1,12 @@
 //! Does what rides on a request. One that fails is only left out of the answer, and its player then uses its own route.
 
 use skidline_league_client::{
-    About, Done, Errands, HandedIn, MOST_RECEIPTS, Report, Signed, paper_id, unix_ms,
+    About, Done, Errands, HandedIn, MOST_RECEIPTS, Report, Signed, unix_ms,
 };
 use skidline_sync::{PROTOCOL_VERSION, PublicKey};
 
 use super::race_id;
 use crate::League;
-use crate::counting::receipt_if_counted;
 use crate::refusal::Refusal;
 use crate::tables::Race;
 use crate::telemetry::Vouched;
@@ -21,8 +20,7 @@ impl League {
         main: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<(T, Done), Refusal> {
         let in_turn = async {
-            let mut race = None;
-            let receipt = self.receipt(key, result, &mut race).await;
+            let (receipt, race) = self.receipt(key, result).await.unzip();
             let (vouched, answer) = tokio::join!(self.vouch(key, report, race), main);
             Ok((receipt, vouched, answer?))
         };
@@ -47,23 +45,12 @@ impl League {
         }
     }
 
-    /// It leaves the race in `found`, since a report is nearly always of the same.
-    async fn receipt(
-        &self,
-        key: &PublicKey,
-        result: Option<HandedIn>,
-        found: &mut Option<Race>,
-    ) -> Option<Signed> {
+    /// With the race, since a report is nearly always of the same.
+    async fn receipt(&self, key: &PublicKey, result: Option<HandedIn>) -> Option<(Signed, Race)> {
         let HandedIn { race, file } = result?;
-        let race = found.insert(self.race_of(key, race).await?);
-        let receipt = match receipt_if_counted(race, paper_id(file.as_bytes())?) {
-            Some(receipt) => receipt,
-            None => {
-                let result = serde_json::from_str(&file).ok()?;
-                Box::pin(self.counter.take_result(&race.id, key, result)).await.ok()?
-            }
-        };
-        Some(self.seal(&receipt))
+        let (race, result) = (race_id(race).ok()?, serde_json::from_str(&file).ok()?);
+        let (receipt, race) = Box::pin(self.counter.take_result(&race, key, result)).await.ok()?;
+        Some((self.seal(&receipt), race))
     }
 
     async fn vouch(

@@ -53,14 +53,8 @@ pub struct Gate {
     /// Answers whether each is new. They are in the database, or a replay could go to another copy.
     nonces: Batcher<Nonce, bool>,
     slow: SlowLane,
-<<<<<<< HEAD
-    /// The database may be a backup, which lacks the nonces from before this, or from before its server changed.
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    /// The database may be a backup, which lacks the nonces from before this.
-=======
     papers: Arc<Semaphore>,
-    /// The database may be a backup, which lacks the nonces from before this.
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+    /// The database may be a backup, which lacks the nonces from before this, or from before its server changed.
     opened: Instant,
     servers: Servers,
 }
@@ -76,12 +70,11 @@ impl Gate {
             |rate: NonZeroU32| Quota::per_second(rate).allow_burst(rate.saturating_mul(BURST));
         let per_key = NonZeroU32::new(settings.rate.get() / 3).unwrap_or(NonZeroU32::MIN);
         let lane = Lane { name: "nonces", pace_ms: 20, most: 2000 };
-        let seconds = settings.modes().iter().map(|it| it.seconds).max();
         Gate {
             league,
             is_behind_proxy: settings.behind_proxy,
             burst: settings.rate.saturating_mul(BURST).get().into(),
-            longest_paper: LONGEST_PAPER + PAPER_PER_SECOND * seconds.unwrap_or(0) as usize,
+            longest_paper: LONGEST_PAPER + PAPER_PER_SECOND * settings.longest_race() as usize,
             addresses: RateLimiter::keyed(quota(settings.rate)),
             keys: RateLimiter::keyed(quota(per_key)),
             nonces: Batcher::new(lane, database, metrics, spend),
@@ -148,10 +141,10 @@ impl Gate {
         let Credentials { key, time, .. } = credentials;
         // The signature is most of what a request costs, so one that can't be served goes before that.
         if used_early.is_none() && self.nonces.is_swamped() {
-            return Err(Refusal::Unavailable);
+            return Err(self.servers.turn_away());
         }
         let place = IS_LONG.then(|| self.papers.clone().try_acquire_owned());
-        let _place = place.transpose().or(Err(Refusal::Unavailable))?;
+        let _place = place.transpose().map_err(|_| self.servers.turn_away())?;
         if !credentials.cover(&self.league, &format!("{} {}", head.method, head.uri.path()), &body)
         {
             return Err(Refusal::BadSignature);

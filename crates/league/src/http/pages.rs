@@ -41,18 +41,12 @@ pub async fn nowhere(uri: Uri) -> Response {
     page(&root, "Not found", Err(Refusal::Unknown("page")))
 }
 
-<<<<<<< HEAD
-async fn front(league: Shared, paging: Query<api::Paging>) -> Response {
+async fn front(league: Shared, which: Query<api::Which>, paging: Query<api::Paging>) -> Response {
     let nobody = if paging.after.is_some() {
         "There are no more players."
     } else {
         "No race has been counted yet."
     };
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-async fn front(league: Shared, paging: Query<api::Paging>) -> Response {
-=======
-async fn front(league: Shared, which: Query<api::Which>, paging: Query<api::Paging>) -> Response {
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let body = async {
         let shown = which.board(&league).await?;
         let races = league.fetch(board::latest(&league.database)).await?;
@@ -62,16 +56,8 @@ async fn front(league: Shared, which: Query<api::Which>, paging: Query<api::Pagi
             h1 { "Leaderboard" }
             (boards::choice(&league, &shown, "./", &[]))
             p.faint { "A score is a rating less three times its uncertainty, and less any fine for proved cheating." }
-<<<<<<< HEAD
-            @if players.is_empty() { p { (nobody) } } @else { (standings(&players)) }
-            @if let Some(next) = next { p { a href={ "?after=" (next) } { "Next page" } } }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            @if players.is_empty() { p { "No race has been counted yet." } } @else { (standings(&players)) }
-            @if let Some(next) = next { p { a href={ "?after=" (next) } { "Next page" } } }
-=======
-            @if players.is_empty() { p { "No race has been counted yet." } } @else { (standings(&players, &boards::query(&league, &shown, &[]))) }
+            @if players.is_empty() { p { (nobody) } } @else { (standings(&players, &boards::query(&league, &shown, &[]))) }
             @if let Some(next) = next { p { a href=(boards::query(&league, &shown, &[("after", &next)])) { "Next page" } } }
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
             @if !races.is_empty() {
                 h2 { "Latest races" }
                 table {

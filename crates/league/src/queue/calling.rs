@@ -6,25 +6,13 @@ use anyhow::Result;
 use serde_json::json;
 use skidline_league_client::{Board, Call, Entrant, Mode, Signed, unix_ms};
 use skidline_net::fresh_life;
-use skidline_sync::{PROTOCOL_VERSION, Seats};
+use skidline_sync::PROTOCOL_VERSION;
 
-<<<<<<< HEAD
-use super::matching::{Sizes, group};
-use crate::League;
-use crate::database::{Turn, json, list, overwrite};
-use crate::tables::{CalledLife, Race, SignedCall, Ticket};
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use super::matching::{Sizes, group};
-use crate::League;
-use crate::database::{Turn, json, list, overwrite};
-use crate::tables::{Race, SignedCall, Ticket};
-=======
 use super::matching::{Rules, group};
 use super::stubs;
 use crate::database::{json, list};
-use crate::tables::{Race, SignedCall, Stub, Ticket};
+use crate::tables::{CalledLife, Race, SignedCall, Stub, Ticket};
 use crate::{League, Settings};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
 /// From a call to its `start_by`.
 pub const START_WITHIN_MS: i64 = 9000;
@@ -33,22 +21,6 @@ const CALLED_KEPT_MS: i64 = 3_600_000;
 
 pub async fn make_races(league: &League) -> Result<()> {
     let (now, settings) = (unix_ms(), &league.settings);
-<<<<<<< HEAD
-    // Of too many it draws lots. The oldest might all be ones that match nobody.
-    let sql = "SELECT * FROM tickets WHERE race IS NULL AND expires > $1
-        AND NOT EXISTS (SELECT 1 FROM players WHERE players.key = tickets.key AND barred_until > $1)
-        ORDER BY random() LIMIT 10000";
-    // It is read with no lock, or a copy that is paused amid so long an answer would hold up the others.
-    let mut waiting: Vec<Ticket> =
-        league.database.connect_for_scan().await?.select(sql, [now.into()]).await?;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    // Of too many it draws lots. The oldest might all be ones that match nobody.
-    let sql = "SELECT * FROM tickets WHERE race IS NULL AND expires > $1
-        AND NOT EXISTS (SELECT 1 FROM players WHERE players.key = tickets.key AND barred_until > $1)
-        ORDER BY random() LIMIT 10000";
-    let read = league.database.read_in_turn::<Ticket>(Turn::Matching, sql, [now.into()]).await?;
-    let Some((mut waiting, turn)) = read else { return Ok(()) };
-=======
     let (own, mut waiting) = league.queue.room.look();
     league.metrics.waiting.set(own.len() as i64);
     if waiting.len() < own.len() {
@@ -57,44 +29,13 @@ pub async fn make_races(league: &League) -> Result<()> {
             AND (SELECT 1 FROM players WHERE players.key = tickets.key AND barred_until > 0 AND barred_until > $1 LIMIT 1) IS NULL
             ORDER BY random() LIMIT 10000";
         let anyones: Vec<Ticket> =
-            league.database.connect().await?.select(sql, [now.into()]).await?;
+            league.database.connect_for_scan().await?.select(sql, [now.into()]).await?;
         let mut left_out = league.queue.room.avoided(now);
         left_out.extend(waiting.iter().map(|it| it.key));
         waiting.extend(anyones.into_iter().filter(|it| !left_out.contains(&it.key)));
     }
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     // In an upgrade, a copy of another version may have taken a ticket.
     waiting.retain(|it| it.build.1 == PROTOCOL_VERSION);
-<<<<<<< HEAD
-    let sizes = Sizes {
-        full: settings.seats.into(),
-        fewest: settings.fewest().into(),
-        patience_ms: i64::from(settings.patience) * 1000,
-    };
-    let mut groups = group(&waiting, &sizes, now);
-    if groups.is_empty() {
-        league.metrics.waiting.set(waiting.len() as i64);
-        return Ok(());
-    }
-    let Some(mut turn) = league.database.take_turn(Turn::Matching).await? else { return Ok(()) };
-    let now = unix_ms();
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    let sizes = Sizes {
-        full: settings.seats.into(),
-        fewest: settings.fewest().into(),
-        patience_ms: i64::from(settings.patience) * 1000,
-    };
-    let mut groups = group(&waiting, &sizes, now);
-    let mut turn = match turn {
-        Some(turn) => turn,
-        None if groups.is_empty() => {
-            league.metrics.waiting.set(waiting.len() as i64);
-            return Ok(());
-        }
-        None => league.database.begin().await?,
-    };
-    let now = unix_ms();
-=======
     let queue =
         |mode: Mode| (Vec::from_iter(waiting.extract_if(.., |it| it.mode == mode.name)), mode);
     let (queues, mut groups) =
@@ -110,28 +51,7 @@ pub async fn make_races(league: &League) -> Result<()> {
     league.queue.room.pass_over(left, now);
     if groups.is_empty() { Ok(()) } else { call_all(league, groups).await }
 }
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
-<<<<<<< HEAD
-    // A player may have left or been barred since, or be asking again just now. That race is made next time.
-    let sql =
-        "SELECT key, life FROM tickets WHERE key IN LIST($1) AND race IS NULL AND expires > $2
-        AND NOT EXISTS (SELECT 1 FROM players WHERE players.key = tickets.key AND barred_until > $2)
-        FOR UPDATE SKIP LOCKED";
-    let keys = list(groups.iter().flatten().map(|it| it.key));
-    let held = BTreeSet::from_iter(turn.select::<Held>(sql, [keys, now.into()]).await?);
-    groups
-        .retain(|group| group.iter().all(|it| held.contains(&Held { key: it.key, life: it.life })));
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    // A player may have left or been barred since, or be asking again just now. That race is made next time.
-    let sql = "SELECT key, life FROM tickets WHERE key IN LIST($1) AND race IS NULL
-        AND NOT EXISTS (SELECT 1 FROM players WHERE players.key = tickets.key AND barred_until > $2)
-        FOR UPDATE SKIP LOCKED";
-    let keys = list(groups.iter().flatten().map(|it| it.key));
-    let held = BTreeSet::from_iter(turn.select::<Held>(sql, [keys, now.into()]).await?);
-    groups
-        .retain(|group| group.iter().all(|it| held.contains(&Held { key: it.key, life: it.life })));
-=======
 async fn call_all(league: &League, groups: Vec<(&Mode, Vec<&Ticket>)>) -> Result<()> {
     let (room, mut transaction) = (&league.queue.room, league.database.begin().await?);
     let keys = list(groups.iter().flat_map(|it| &it.1).map(|it| it.key));
@@ -155,17 +75,10 @@ async fn call_all(league: &League, groups: Vec<(&Mode, Vec<&Ticket>)>) -> Result
         let again = group(tickets, &rules(&league.settings, mode), now);
         groups.extend(again.into_iter().map(|it| (*mode, it)));
     }
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 
     let (mut races, mut calls, mut called) = (Vec::new(), Vec::new(), Vec::new());
-<<<<<<< HEAD
     let mut lives = Vec::new();
-    for mut group in groups {
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    for mut group in groups {
-=======
     for (mode, group) in &mut groups {
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         // Nobody can choose a seat by when they queue.
         fastrand::shuffle(group);
         let (race, call) = call(league, mode, group, now)?;
@@ -173,64 +86,27 @@ async fn call_all(league: &League, groups: Vec<(&Mode, Vec<&Ticket>)>) -> Result
             key: it.key,
             life: it.life,
             race: Some(race.id.clone()),
-<<<<<<< HEAD
-            since: it.held_until,
-            expires,
-            held_until,
-            ..Ticket::default()
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-            expires,
-            held_until,
-            ..Ticket::default()
-=======
             seat,
             signed_at: it.signed_at.max(held[&it.key].signed_at),
             // The race may be called off, but nobody can prove that it was.
             held_until: race.due,
             expires: race.due + CALLED_KEPT_MS,
             since: None,
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         };
-<<<<<<< HEAD
-        called.extend(group.iter().map(mark));
+        called.extend(group.iter().enumerate().map(stub));
         lives.extend(
             group.iter().map(|it| CalledLife { id: CalledLife::id(it), race: race.id.clone() }),
         );
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-        called.extend(group.iter().map(mark));
-=======
-        called.extend(group.iter().enumerate().map(stub));
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
         races.push(race);
         calls.push(call);
     }
-<<<<<<< HEAD
-    turn.put(&races).await?;
-    turn.put(&calls).await?;
-    turn.put(&lives).await?;
-    let marks = overwrite(
-        ["race", "since", "expires", "held_until", "address", "origin", "met"].into_iter(),
-    );
-    turn.insert::<_, Value>(&called, &marks).await?;
-    turn.commit().await?;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    turn.put(&races).await?;
-    turn.put(&calls).await?;
-    let marks =
-        overwrite(["race", "expires", "held_until", "address", "origin", "met"].into_iter());
-    turn.insert::<_, Value>(&called, &marks).await?;
-    turn.commit().await?;
-=======
     transaction.add(&races).await?;
     transaction.add(&calls).await?;
+    transaction.put(&lives).await?;
     stubs::replace(&mut transaction, &called).await?;
     transaction.commit().await?;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     league.metrics.rosters.inc_by(races.len() as u64);
-    for ((_, group), call) in groups.iter().zip(&calls) {
-        let seats = Seats::first(group.len()).iter();
-        group.iter().zip(seats).for_each(|(ticket, seat)| room.call(ticket, seat, call));
-    }
+    groups.iter().flat_map(|it| &it.1).for_each(|ticket| room.call(ticket));
     Ok(())
 }
 

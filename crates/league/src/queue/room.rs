@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 
-use skidline_sync::{Life, PublicKey, Seat};
+use skidline_sync::{Life, PublicKey};
 use tokio::sync::oneshot;
 
-use crate::tables::{SignedCall, Ticket};
+use crate::tables::Ticket;
 
 /// How long a ticket is left to its own copy, at least.
 pub const OWN_MS: i64 = 500;
@@ -27,15 +27,15 @@ struct Guest {
     life: Life,
     /// Until it is left to the table.
     ticket: Option<Ticket>,
-    call: oneshot::Sender<(Seat, SignedCall)>,
+    call: oneshot::Sender<()>,
     /// Until this copy has found it no rivals.
     hope: Option<oneshot::Sender<()>>,
 }
 
 /// A player is in the room until `call` is dropped.
 pub struct Stay {
-    /// If this copy makes it.
-    pub call: oneshot::Receiver<(Seat, SignedCall)>,
+    /// Says that this copy has called it.
+    pub call: oneshot::Receiver<()>,
     /// Ends once the ticket should go to the table. If time alone decided that, a copy that fell behind would send all
     /// there, where every copy would make the same races of them, and fall further behind.
     pub hope: oneshot::Receiver<()>,
@@ -57,11 +57,11 @@ impl Room {
         (guests.keys().copied().collect(), tickets.collect())
     }
 
-    pub fn call(&self, ticket: &Ticket, seat: Seat, call: &SignedCall) {
+    pub fn call(&self, ticket: &Ticket) {
         let mut guests = self.guests();
         if guests.get(&ticket.key).is_some_and(|it| it.life == ticket.life) {
             let guest = guests.remove(&ticket.key);
-            guest.into_iter().for_each(|it| _ = it.call.send((seat, call.clone())));
+            guest.into_iter().for_each(|it| _ = it.call.send(()));
         }
     }
 

@@ -8,13 +8,13 @@ use anyhow::Result;
 use serde::Deserialize;
 use serde_json::Value;
 use skidline_league_client::{Board, unix_ms};
-use skidline_sync::{Life, PublicKey};
+use skidline_sync::{Life, PublicKey, Seat};
 
-use super::{CALL_KEPT_MS, Look};
+use super::CALL_KEPT_MS;
 use crate::database::{Database, Pooled, Table, Transaction, list, overwrite};
 use crate::http::NONCES_KEPT_MS;
 use crate::rating::Form;
-use crate::tables::{Bar, Face, Player, Race, SignedCall, Stub, Ticket, joined};
+use crate::tables::{Bar, CalledLife, Face, Player, Race, SignedCall, Stub, Ticket, joined};
 
 /// A result ends the hold of its race.
 const ROWS: &str = "SELECT key, life, race, seat, signed_at, expires, since,
@@ -30,6 +30,11 @@ impl Stub {
 
     fn is_waiting(&self, life: Life) -> bool {
         self.race.is_none() && self.life == life
+    }
+
+    /// The race that `life` has been called to.
+    fn race_of(&self, life: Life) -> Option<&String> {
+        self.race.as_ref().filter(|it| !it.is_empty() && self.life == life)
     }
 
     /// Whether `ticket` may have this row. A life is called once, and a new one waits while that race may be running.
@@ -108,7 +113,11 @@ pub enum Entered {
         /// Its key is waiting in the table, by this life or another.
         is_posted: bool,
     },
-    /// Its key has been called, by this life or another, or has made a later request.
+    /// Its life has just been called.
+    Called(Seat, SignedCall),
+    /// Its life was called too long ago.
+    Missed,
+    /// Its key has been called by another life, or has made a later request.
     Held,
     BarredUntil(i64),
 }
@@ -124,7 +133,15 @@ pub async fn enter(database: Database, tickets: Vec<(Ticket, Board)>) -> Result<
     }
     let keys = BTreeSet::from_iter(tickets.iter().map(|it| it.0.key));
     let (mut connection, now) = (database.connect().await?, unix_ms());
+    // In this order, so that a life which is called meanwhile is not taken for one of the past.
+    let lives = [list(tickets.iter().map(|it| CalledLife::id(&it.0)))];
+    let lives: Vec<CalledLife> =
+        connection.select("SELECT * FROM lives WHERE id IN LIST($1)", lives).await?;
+    let lives = BTreeSet::from_iter(lives.into_iter().map(|it| it.id));
     let (all, stubs) = (list(&keys), read(&mut connection, keys).await?);
+    let race_of = |ticket: &Ticket| stubs.get(&ticket.key)?.race_of(ticket.life);
+    let calls =
+        fresh_calls(&mut connection, tickets.iter().filter_map(|it| race_of(&it.0)), now).await?;
     let bars: Vec<Bar> = connection.select(Bar::AFTER, [all, now.into()]).await?;
     let bars = BTreeMap::from_iter(bars.into_iter().map(|it| (it.key, it.barred_until)));
     let mut known = BTreeMap::new();
@@ -139,6 +156,12 @@ pub async fn enter(database: Database, tickets: Vec<(Ticket, Board)>) -> Result<
         let stub = stubs.get(&ticket.key);
         if let Some(&time) = bars.get(&ticket.key) {
             return Entered::BarredUntil(time);
+        } else if let Some(call) = race_of(ticket).and_then(|it| calls.get(it))
+            && let Some(seat) = stub.and_then(|it| Seat::new(it.seat))
+        {
+            return Entered::Called(seat, call.clone());
+        } else if race_of(ticket).is_some() || lives.contains(&CalledLife::id(ticket)) {
+            return Entered::Missed;
         } else if stub.is_some_and(|it| !it.admits(ticket, now)) {
             return Entered::Held;
         }
@@ -147,11 +170,30 @@ pub async fn enter(database: Database, tickets: Vec<(Ticket, Board)>) -> Result<
             None => (Form::default().rating, Vec::new()),
         };
         let kept = stub.filter(|it| it.is_waiting(ticket.life)).and_then(|it| it.since);
+        // If the clock has been set back since, its wait begins anew.
+        let kept = kept.filter(|&it| it <= now + NONCES_KEPT_MS);
         let ticket = Ticket { rating, met, since: kept.unwrap_or(ticket.since), ..ticket.clone() };
         let is_posted = stub.is_some_and(|it| it.race.is_none());
         Entered::Waiting { ticket: ticket.into(), is_posted }
     };
     Ok(tickets.iter().map(answer).collect())
+}
+
+/// Those that may still be fetched, by race. None is given out on the word of a replaced primary.
+async fn fresh_calls<'a>(
+    connection: &mut Pooled,
+    races: impl Iterator<Item = &'a String>,
+    now: i64,
+) -> Result<BTreeMap<String, SignedCall>> {
+    let lately = Race::id_at(now - CALL_KEPT_MS);
+    let races = BTreeSet::from_iter(races.filter(|&it| *it >= lately));
+    if races.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let calls: Vec<SignedCall> =
+        connection.select("SELECT * FROM calls WHERE race IN LIST($1)", [list(races)]).await?;
+    connection.vouch().await?;
+    Ok(calls.into_iter().map(|it| (it.race.clone(), it)).collect())
 }
 
 /// Both go by one lane, so that neither overtakes the other.
@@ -229,21 +271,13 @@ pub async fn leave(
     Ok(answers)
 }
 
-/// The row of each key, with its call if that is for this life.
-pub async fn look(database: Database, lives: Vec<(PublicKey, Life)>) -> Result<Vec<Option<Look>>> {
+/// The row of each key, if this life waits there or has been called.
+pub async fn look(database: Database, lives: Vec<(PublicKey, Life)>) -> Result<Vec<Option<Stub>>> {
     let mut connection = database.connect().await?;
     let sql = "SELECT key, life, race, seat, signed_at, held_until, expires, since FROM tickets
         WHERE key IN KEYS($1) AND COALESCE(race <> '', true)";
     let stubs = by_key(connection.select(sql, [list(lives.iter().map(|it| it.0))]).await?);
-    let its = |(key, life): &(PublicKey, Life)| stubs.get(key).filter(|it| it.life == *life);
-    let races = BTreeSet::from_iter(lives.iter().filter_map(|it| its(it)?.race.as_ref()));
-    let calls: Vec<SignedCall> = match races.is_empty() {
-        true => Vec::new(),
-        false => {
-            connection.select("SELECT * FROM calls WHERE race IN LIST($1)", [list(races)]).await?
-        }
-    };
-    let calls = BTreeMap::from_iter(calls.into_iter().map(|it| (Some(it.race.clone()), it)));
-    let with_call = |stub: &Stub| (stub.clone(), calls.get(&stub.race).cloned());
-    Ok(lives.iter().map(|it| its(it).map(with_call)).collect())
+    let its =
+        |(key, life): &(PublicKey, Life)| stubs.get(key).filter(|it| it.life == *life).cloned();
+    Ok(lives.iter().map(its).collect())
 }

@@ -47,17 +47,7 @@ struct Trial {
 pub async fn run(arguments: Arguments) -> Result<bool> {
     let scratch = tempfile::tempdir()?;
     let folder = arguments.out.clone().unwrap_or_else(|| scratch.path().into());
-<<<<<<< HEAD
     let _lock = earlier::take(&folder, &NAMES).await?;
-    arguments.races = if arguments.trouble.is_some() { 1 } else { arguments.races };
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    earlier::set_aside(&folder, &NAMES).await?;
-    fs::create_dir_all(&folder)?;
-    arguments.races = if arguments.trouble.is_some() { 1 } else { arguments.races };
-=======
-    earlier::set_aside(&folder, &NAMES).await?;
-    fs::create_dir_all(&folder)?;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     let limit = Duration::from_secs(
         90 + u64::from(arguments.races) * (30 + 2 * u64::from(arguments.seconds)),
     );

@@ -49,7 +49,6 @@ impl Field {
         Field { copies: [one, other], urls: [a, b], settings, _folder: folder }
     }
 
-<<<<<<< HEAD
     /// Waits for the first note of uptime, which takes a request.
     pub async fn until_up(&self) {
         for copy in &self.copies {
@@ -58,21 +57,12 @@ impl Field {
         self.until_found("SELECT id FROM league WHERE up_at > 0").await;
     }
 
-    /// Queues each of `keys`, at one copy or the other, until it is called.
-    pub async fn call(&self, keys: &[SecretKey]) -> Vec<Roster> {
-        self.signed_calls(keys).await.into_iter().map(|it| it.0).collect()
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    /// Queues each of `keys`, at one copy or the other, until it is called.
-    pub async fn call(&self, keys: &[SecretKey]) -> Vec<Roster> {
-        self.signed_calls(keys).await.into_iter().map(|it| it.0).collect()
-=======
     /// Turns to two new copies on the same database.
     pub async fn start_again(&mut self, flags: &str) {
         let Settings { data, database, .. } = self.settings.clone();
         self.settings = Settings { data, database, ..settings(flags) };
         let [(a, one), (b, other)] = [serve(&self.settings).await, serve(&self.settings).await];
         (self.copies, self.urls) = ([one, other], [a, b]);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     }
 
     /// Queues each of `keys`, at one copy or the other, until it is called.
@@ -203,18 +193,9 @@ impl Field {
     }
 
     pub async fn pool(&self) -> sqlx::AnyPool {
-        let file = || format!("sqlite://{}", self.settings.data.join("league.sqlite").display());
-        let database = self.settings.database.clone().unwrap_or_else(file);
-        sqlx::AnyPool::connect(&database).await.unwrap()
+        pool_of(&self.settings).await
     }
 
-<<<<<<< HEAD
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-    pub async fn count(&self, sql: &str) -> usize {
-        let file = || format!("sqlite://{}", self.settings.data.join("league.sqlite").display());
-        let database = self.settings.database.clone().unwrap_or_else(file);
-        let pool = sqlx::AnyPool::connect(&database).await.unwrap();
-=======
     /// Waits until the league has noted that it gave these seats their call.
     pub async fn until_told(&self, race: &Race, seats: Seats) {
         for bit in seats.iter().map(|it| 1 << it.index()) {
@@ -223,13 +204,6 @@ impl Field {
         }
     }
 
-    pub async fn pool(&self) -> sqlx::AnyPool {
-        let file = || format!("sqlite://{}", self.settings.data.join("league.sqlite").display());
-        let database = self.settings.database.clone().unwrap_or_else(file);
-        sqlx::AnyPool::connect(&database).await.unwrap()
-    }
-
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
     pub async fn count(&self, sql: &str) -> usize {
         let pool = self.pool().await;
         let rows = sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).fetch_all(&pool).await.unwrap();
@@ -268,7 +242,6 @@ impl Race {
     }
 }
 
-<<<<<<< HEAD
 /// The limit only turns a hang into a failure.
 pub async fn until(what: &str, has_come: impl AsyncFn() -> bool) {
     for _ in 0..1200 {
@@ -280,11 +253,7 @@ pub async fn until(what: &str, has_come: impl AsyncFn() -> bool) {
     panic!("this never comes: {what}");
 }
 
-pub async fn serve(settings: &Settings) -> (String, Client) {
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-async fn serve(settings: &Settings) -> (String, Client) {
-=======
-fn settings(flags: &str) -> Settings {
+pub fn settings(flags: &str) -> Settings {
     let words = format!("league --patience 3600 --rate 100000 {flags}");
     let command = <Settings as clap::CommandFactory>::command().args_override_self(true);
     let mut settings = Settings::parse_from(["league"]);
@@ -293,8 +262,7 @@ fn settings(flags: &str) -> Settings {
     settings
 }
 
-async fn serve(settings: &Settings) -> (String, Client) {
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
+pub async fn serve(settings: &Settings) -> (String, Client) {
     let (league, listener) = (
         League::open(settings.clone()).await.unwrap(),
         TcpListener::bind("127.0.0.1:0").await.unwrap(),
@@ -303,6 +271,11 @@ async fn serve(settings: &Settings) -> (String, Client) {
     let client = Client::new(http_client(None).unwrap(), &url, league.public_key());
     tokio::spawn(league.serve(listener));
     (url, client)
+}
+
+pub async fn pool_of(settings: &Settings) -> sqlx::AnyPool {
+    let file = || format!("sqlite://{}", settings.data.join("league.sqlite").display());
+    sqlx::AnyPool::connect(&settings.database.clone().unwrap_or_else(file)).await.unwrap()
 }
 
 pub async fn fresh_database() -> Option<String> {

@@ -6,17 +6,9 @@ use skidline_league::League;
 use skidline_league::trials::Notary;
 use skidline_league_client::{Client, Credentials, RaceState, http_client, unix_ms};
 use skidline_net::fresh_key;
-<<<<<<< HEAD
-use skidline_protocol::wire::Ruling;
+use skidline_protocol::wire::{Ruling, Strike};
 use skidline_sync::{Frame, Outcome, Seats};
 use tokio::net::TcpListener;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-use skidline_protocol::wire::Ruling;
-use skidline_sync::{Frame, Seats};
-=======
-use skidline_protocol::wire::{Ruling, Strike};
-use skidline_sync::{Frame, Seats};
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 use tokio::time::timeout;
 
 use crate::field::*;

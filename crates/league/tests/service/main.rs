@@ -7,15 +7,12 @@ mod cheating_teams;
 mod counting;
 mod errands;
 mod field;
+mod finality;
 mod handing_in;
 mod keeping;
 mod known_issues;
-<<<<<<< HEAD
 mod long;
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
 mod modes;
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 mod pages;
 mod postgres;
 mod proofs;

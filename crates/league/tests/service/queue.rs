@@ -378,7 +378,6 @@ async fn players_who_hide_behind_different_relays_are_not_matched() {
     }
 }
 
-<<<<<<< HEAD
 /// A paused copy held the request.
 #[tokio::test]
 async fn one_who_has_raced_is_not_entered_by_a_request_from_before_it_left() {
@@ -496,8 +495,8 @@ async fn a_clock_that_is_set_back_uses_up_nobodys_patience() {
         _ = field.race_of(&key) => panic!("it races alone"),
         waiting = step => assert_eq!(waiting, 1),
     }
-||||||| bd98d02d (Put the tree back to 5b4cea25)
-=======
+}
+
 #[tokio::test]
 async fn a_party_is_called_together_whichever_copies_it_asks() {
     let (field, friends) = (Field::open("").await, keys(3));
@@ -528,5 +527,4 @@ async fn a_party_is_called_together_whichever_copies_it_asks() {
     };
     let calls = tokio::join!(ask(0), ask(1), the_rest);
     assert!(calls.0 == calls.1 && calls.1 == calls.2);
->>>>>>> parent of bd98d02d (Put the tree back to 5b4cea25)
 }

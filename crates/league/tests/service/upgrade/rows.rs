@@ -4,15 +4,13 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use serde_json::{Map, Value, json};
+use skidline_league::Settings;
 use sqlx::any::{AnyRow, AnyTypeInfoKind};
 use sqlx::migrate::{Migration, MigrationType, Migrator};
 use sqlx::{AnyPool, AssertSqlSafe, Column, Row, SqlSafeStr, ValueRef};
 use tempfile::TempDir;
 
 use crate::field::*;
-
-const TABLES: [&str; 9] =
-    ["league", "players", "races", "papers", "placings", "links", "tickets", "calls", "nonces"];
 
 /// Bytes are given as hex.
 async fn rows(pool: &AnyPool, table: &str) -> Vec<Value> {
@@ -33,45 +31,91 @@ async fn rows(pool: &AnyPool, table: &str) -> Vec<Value> {
     all.unwrap().iter().map(object).collect()
 }
 
-/// Opens the league of an earlier release in `folder`, and checks that all which it keeps for good is as it was, to the last bit.
-/// For PostgreSQL, the rows of its SQLite file are first copied into that release's tables.
+/// Opens the league of an earlier release in `folder`, as [`Old::migrate`] does.
 pub async fn migrate(folder: TempDir, flags: &str) -> Field {
-    sqlx::any::install_default_drivers();
-    let file = format!("sqlite://{}", folder.path().join("league.sqlite").display());
-    let (from, mut old) = (AnyPool::connect(&file).await.unwrap(), BTreeMap::new());
-    let versions = rows(&from, "(SELECT version FROM _sqlx_migrations)").await.len();
-    for table in TABLES.into_iter().chain((versions >= 3).then_some("handouts")) {
-        old.insert(table, rows(&from, table).await);
-    }
-    from.close().await;
-    let database = fresh_database().await;
-    if let Some(database) = &database {
-        move_in(&old, versions, database).await;
-    }
-    let field = Field::open_in(folder, database, flags).await;
-    let pool = field.pool().await;
-    for table in ["players", "races", "papers", "links"] {
-        let new = rows(&pool, table).await;
-        assert!(new.len() == old[table].len() && (table == "links" || new.len() >= 3), "{table}");
-        for row in &old[table] {
-            let is_same = |it: &Value| {
-                row.as_object().unwrap().iter().all(|(name, was)| it[name] == as_now(name, was))
-            };
-            assert!(new.iter().any(is_same), "{row} is not among {new:?}");
-        }
-    }
-    check_placings(&field, &old, &rows(&pool, "placings").await).await;
-    field
+    Old::in_(folder).await.migrate(flags).await
 }
 
-async fn move_in(old: &BTreeMap<&str, Vec<Value>>, versions: usize, database: &str) {
+/// A database as an earlier release left it.
+pub struct Old {
+    folder: TempDir,
+    database: Option<String>,
+    tables: Tables,
+}
+
+type Tables = BTreeMap<String, Vec<Value>>;
+
+impl Old {
+    /// For PostgreSQL, the rows of its SQLite file are copied into that release's tables.
+    pub async fn in_(folder: TempDir) -> Old {
+        sqlx::any::install_default_drivers();
+        let mut old = Old { folder, database: None, tables: Tables::new() };
+        let from = old.pool().await;
+        let versions = rows(&from, "(SELECT version FROM _sqlx_migrations)").await.len();
+        let names =
+            "(SELECT name FROM sqlite_master WHERE type = 'table' AND name NOT LIKE '%sqlx%')";
+        for table in rows(&from, names).await {
+            let name = table["name"].as_str().unwrap();
+            old.tables.insert(name.into(), rows(&from, name).await);
+        }
+        from.close().await;
+        old.database = fresh_database().await;
+        if let Some(database) = &old.database {
+            move_in(&old.tables, versions, database).await;
+        }
+        old
+    }
+
+    pub fn settings(&self) -> Settings {
+        Settings {
+            data: self.folder.path().into(),
+            database: self.database.clone(),
+            ..settings("")
+        }
+    }
+
+    pub async fn pool(&self) -> AnyPool {
+        pool_of(&self.settings()).await
+    }
+
+    pub async fn run(&self, sql: &'static str) {
+        let pool = self.pool().await;
+        sqlx::raw_sql(sql).execute(&pool).await.unwrap();
+        pool.close().await;
+    }
+
+    /// Opens it, and checks that all which it keeps for good is as it was, to the last bit.
+    pub async fn migrate(self, flags: &str) -> Field {
+        let Old { folder, database, tables: old } = self;
+        let field = Field::open_in(folder, database, flags).await;
+        // No request has come, so the last note is still that of the old copy.
+        assert_eq!(field.count("SELECT id FROM league WHERE down_until >= up_at").await, 1);
+        let pool = field.pool().await;
+        for table in ["players", "races", "papers", "links", "books", "names"] {
+            let (Some(old), new) = (old.get(table), rows(&pool, table).await) else { continue };
+            // A copy goes on to list names.
+            assert!(new.len() == old.len() || table == "names", "{table}");
+            for row in old {
+                let is_same = |it: &Value| {
+                    row.as_object().unwrap().iter().all(|(name, was)| it[name] == as_now(name, was))
+                };
+                assert!(new.iter().any(is_same), "{row} is not among {new:?}");
+            }
+        }
+        check_placings(&field, &old, &rows(&pool, "placings").await).await;
+        field
+    }
+}
+
+async fn move_in(old: &Tables, versions: usize, database: &str) {
     let to = sqlx::PgPool::connect(database).await.unwrap();
     let migration = |(version, name): (i64, &'static str)| {
         let path = format!("{}/migrations/{version}_{name}.sql", env!("CARGO_MANIFEST_DIR"));
         let sql = AssertSqlSafe(fs::read_to_string(path).unwrap()).into_sql_str();
         Migration::new(version, name.into(), MigrationType::Simple, sql, false)
     };
-    let released = (1..).zip(["league", "holds", "fairness"]).take(versions).map(migration);
+    let names = ["league", "holds", "fairness", "pairs", "finding", "folios", "lives", "abandoned"];
+    let released = (1..).zip(names).take(versions).map(migration);
     Migrator::with_migrations(released.collect()).run(&to).await.unwrap();
     for (table, rows) in old {
         let sql = format!(
@@ -94,7 +138,7 @@ fn as_now(column: &str, was: &Value) -> Value {
 }
 
 /// Each is in its seat of its race's row, and in its player's history.
-async fn check_placings(field: &Field, old: &BTreeMap<&str, Vec<Value>>, new: &[Value]) {
+async fn check_placings(field: &Field, old: &Tables, new: &[Value]) {
     assert!(old["placings"].len() >= 12);
     for was in &old["placings"] {
         let race = old["races"].iter().find(|it| it["id"] == was["race"]).unwrap();
@@ -108,6 +152,8 @@ async fn check_placings(field: &Field, old: &BTreeMap<&str, Vec<Value>>, new: &[
             (&row["at"], &is["note"], &is["before"], &is["change"]["place"]),
             (&was["at"], &was["note"], &parsed(&was["form"]), &was["place"])
         );
+        assert_eq!(is["change"]["is_partial"] == true, was["is_partial"] == 1, "{was}");
+        assert_eq!(is["fate"], was.get("fate").map_or(Value::Null, parsed));
         // The standard library reads a number to the last bit, as `serde_json` may not.
         let change = text.split("\"change\":").nth(seat + 1).unwrap();
         for name in ["blame", "rating", "uncertainty", "fine", "suspicion"] {
