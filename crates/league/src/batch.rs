@@ -144,3 +144,6 @@ impl<Q: Clone + Send + 'static, A: Send + 'static> Batcher<Q, Option<A>> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

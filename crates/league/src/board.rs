@@ -155,9 +155,11 @@ pub async fn races(database: &Database, ids: &[String]) -> Result<Vec<RacePage>>
         let Race { id, roster, board, names, state, since, due, .. } = race;
         let its = placings.iter().find(|it| it.race == id);
         let link = |it: &tables::Link| (it.seat, Link { kind: it.kind, url: it.url.clone() });
+        let mut placings = Vec::from_iter(seats.filter_map(|(seat, key)| placing(its?, seat, key)));
+        placings.sort_by_key(|it| it.key);
         Ok(RacePage {
             roster: serde_json::from_str(&roster)?,
-            placings: seats.filter_map(|(seat, key)| placing(its?, seat, key)).collect(),
+            placings,
             board,
             links: links.iter().filter(|it| it.race == id).map(link).collect(),
             names,

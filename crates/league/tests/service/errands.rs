@@ -106,6 +106,20 @@ async fn switch(field: &Field, name: &str, close: Option<&str>, open: bool) {
     League::open_existing(field.settings.clone()).await.unwrap().switch(switch).await.unwrap();
 }
 
+/// Each signature may convict the signer of a second result.
+#[tokio::test]
+async fn a_copy_that_rides_gets_its_receipt_only_once_its_own_signatures_and_votes_are_kept() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    for (signers, round, due) in [("012", 0, (3, 1)), ("123", 0, (4, 1)), ("012", 1, (4, 2))] {
+        let mut notary = race.start();
+        (notary.signers, notary.round) = (seats(signers), round);
+        field.by_errand(&race, &notary.finish(order("0123"))).await.unwrap();
+        let papers = field.papers(&race).await;
+        assert_eq!((papers[0]["signatures"].as_object().unwrap().len(), papers.len()), due);
+    }
+}
+
 #[tokio::test]
 async fn races_of_two_to_twelve_count_and_only_the_first_seat_makes_a_request_besides_its_entry() {
     let trial = |seats: usize| async move {

@@ -4,11 +4,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use clap::Parser;
+use serde_json::{Value, json};
 use skidline_league::trials::Notary;
 use skidline_league::{League, Settings};
 use skidline_league_client::{
-    Client, Credentials, Entry, Error, PaperKind, Placing, PlayerPage, RacePage, RaceState,
-    Receipt, Signed, Standing, http_client,
+    Client, Credentials, Done, Entry, Error, HandedIn, KeptPaper, PaperKind, Placing, PlayerPage,
+    RacePage, RaceState, Receipt, Signed, Standing, WithErrands, http_client,
 };
 use skidline_net::{fresh_key, fresh_life};
 use skidline_protocol::wire::{Decision, Finisher, Ruling};
@@ -148,7 +149,52 @@ impl Field {
     }
 
     pub async fn result(&self, race: &Race, result: &RaceResult) -> Result<Receipt, Error> {
+        if std::env::var_os("SKIDLINE_TEST_ERRANDS").is_some()
+            && let Some(receipt) = self.by_errand(race, result).await
+        {
+            return Ok(receipt);
+        }
         self.copies[0].hand_in_result(&race.keys[0], race.id(), result).await
+    }
+
+    /// None if it is too long for that, or is refused.
+    pub async fn by_errand(&self, race: &Race, result: &RaceResult) -> Option<Receipt> {
+        let (copy, target) = (&self.copies[0], "POST /v1/errands");
+        let result = HandedIn { race: race.id().into(), file: result.to_json() };
+        let body = json!({ "errands": { "result": result } }).to_string();
+        let signed = Credentials::sign(
+            &race.keys[0],
+            &copy.league(),
+            copy.now_ms(),
+            target,
+            body.as_bytes(),
+        );
+        let request = http_client(None).unwrap().post(format!("{}/v1/errands", self.urls[0]));
+        let answer =
+            request.header("authorization", signed.to_string()).body(body).send().await.ok()?;
+        let answer: WithErrands<(), Done> =
+            serde_json::from_slice(&answer.bytes().await.ok()?).ok()?;
+        answer.errands.receipt?.open(&copy.league())
+    }
+
+    /// Changes what the one race that has been rated did to each seat.
+    pub async fn change_placings(&self, change: impl Fn(&mut Value)) {
+        let kept = sqlx::query_scalar("SELECT seats FROM placings");
+        let kept: Vec<u8> = kept.fetch_one(&self.pool().await).await.unwrap();
+        let kept = miniz_oxide::inflate::decompress_to_vec_zlib(&kept).unwrap();
+        let mut kept: Vec<Value> = serde_json::from_slice(&kept).unwrap();
+        kept.iter_mut().for_each(|it| change(&mut it["change"]));
+        self.sql(&format!("UPDATE placings SET seats = {}", bytes_of(&json!(kept).to_string())))
+            .await;
+    }
+
+    /// The files of all that the league keeps of it.
+    pub async fn papers(&self, race: &Race) -> Vec<Value> {
+        let (path, mut files) = (format!("/v1/races/{}/papers", race.id()), Vec::new());
+        for paper in self.copies[0].get::<Vec<KeptPaper>>(&path).await.unwrap() {
+            files.push(self.copies[0].get(&format!("{path}/{}", paper.name)).await.unwrap());
+        }
+        files
     }
 
     /// By the seat whose record it is.

@@ -81,18 +81,8 @@ async fn it_changes_nothing_else_that_the_race_did() {
     field.until_told(&race, race.roster.seat_of(&no_show).unwrap().into()).await;
     let start = || Notary::start(&race.roster, race.keys.clone(), seats("012"));
     field.result(&race, &start().finish(order("0123"))).await.unwrap();
-    let pool = field.pool().await;
-    let kept: Vec<u8> =
-        sqlx::query_scalar("SELECT seats FROM placings").fetch_one(&pool).await.unwrap();
-    let kept = miniz_oxide::inflate::decompress_to_vec_zlib(&kept).unwrap();
-    let mut kept: serde_json::Value = serde_json::from_slice(&kept).unwrap();
-    for change in kept.as_array_mut().unwrap().iter_mut().map(|it| &mut it["change"]["rating"]) {
-        *change = (3.0 * change.as_f64().unwrap()).into();
-    }
-    let kept = bytes_of(&kept.to_string());
-    field
-        .sql(&format!("UPDATE placings SET seats = {kept}; UPDATE players SET barred_until = 0"))
-        .await;
+    field.change_placings(|it| it["rating"] = (3.0 * it["rating"].as_f64().unwrap()).into()).await;
+    field.sql("UPDATE players SET barred_until = 0").await;
     let before = field.standings(&race).await;
     field.proof(&race, &start().late_proof(vec![start().fork(seat(1))])).await.unwrap();
     for (seat, (was, is)) in before.iter().zip(field.standings(&race).await).enumerate() {

@@ -411,13 +411,17 @@ async fn nobody_is_barred_for_a_call_that_was_made_after_its_last_request() {
     let mut seated = all.clone();
     let rivals = async {
         // However slow this machine is, they come before it lapses.
-        field.until_found("UPDATE tickets SET expires = expires + 600000 RETURNING key").await;
+        field
+            .until_found(
+                "UPDATE tickets SET expires = expires + 600000 WHERE race IS NULL RETURNING key",
+            )
+            .await;
         field.call(&all[1..]).await.remove(0)
     };
     let ((), roster) = tokio::join!(field.ask_once(&all[0]), rivals);
     let cut_off = roster.seat_of(&all[0].public()).unwrap();
     seated.sort_by_key(|key| roster.seat_of(&key.public()));
-    field.until_found("SELECT key FROM handouts").await;
+    field.until_found("SELECT race FROM handouts").await;
     let result =
         Notary::start(&roster, seated, roster.seats().without(cut_off)).finish(order("012"));
     field.copies[0].hand_in_result(&all[1], roster.race(), &result).await.unwrap();
@@ -452,7 +456,11 @@ async fn a_ticket_lapses_if_its_player_hangs_up_while_it_is_being_saved() {
         a_moment().await;
         lock.commit().await.unwrap();
         a_moment().await;
-        while field.count(&format!("SELECT key FROM tickets WHERE expires > {}", now())).await > 0 {
+        while field
+            .count(&format!("SELECT key FROM tickets WHERE race IS NULL AND expires > {}", now()))
+            .await
+            > 0
+        {
             a_moment().await;
         }
         if now() < began + 4900 {
@@ -469,7 +477,7 @@ async fn a_clock_that_is_set_back_keeps_nobody_out_of_the_queue() {
     let race = field.race().await;
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
     field.copies[0].leave(&leaver).await.unwrap();
-    let ahead = ["since", "held_until", "expires"].map(|it| format!("{it} = {it} + 3600000"));
+    let ahead = ["signed_at", "held_until", "expires"].map(|it| format!("{it} = {it} + 3600000"));
     field.sql(&format!("UPDATE tickets SET {}", ahead.join(", "))).await;
     let keys = [race.keys[0].clone(), leaver];
     // The limit only turns a hang into a failure.
@@ -481,10 +489,10 @@ async fn a_clock_that_is_set_back_keeps_nobody_out_of_the_queue() {
 async fn a_clock_that_is_set_back_uses_up_nobodys_patience() {
     let (field, key) = (Field::open("--seats 8 --patience 3600").await, [fresh_key()]);
     let step = async {
-        field.until_found("SELECT key FROM tickets").await;
+        field.until_found("SELECT key FROM tickets WHERE race IS NULL").await;
         let began = field.copies[0].now_ms() - 60_000;
         field
-            .sql("UPDATE tickets SET since = since + 3600000, held_until = held_until + 3600000")
+            .sql("UPDATE tickets SET since = since + 3600000, signed_at = signed_at + 3600000")
             .await;
         field
             .until_found(&format!("SELECT key FROM tickets WHERE since < {began} + 3000000"))

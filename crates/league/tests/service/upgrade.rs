@@ -216,6 +216,9 @@ async fn no_table_is_rewritten_while_an_older_copy_runs() {
     copy_folder(&fixture("../saved-by-96d1da74/league"), folder.path());
     let old = rows::Old::in_(folder).await;
     let (pool, settings) = (old.pool().await, old.settings());
+    if settings.database.is_none() {
+        sqlx::raw_sql("PRAGMA journal_mode = WAL").execute(&pool).await.unwrap();
+    }
     let matching = async {
         loop {
             sqlx::raw_sql("SELECT key FROM tickets").execute(&pool).await.unwrap();

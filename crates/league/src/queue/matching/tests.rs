@@ -156,15 +156,14 @@ fn parties_never_overfill_a_race() {
     assert_eq!(races, [[0, 1, 2, 3, 4, 5, 9, 10]]);
 }
 
+#[test]
+fn players_across_the_world_never_meet() {
+    let waiting = queue::<2>(|n, it| it.delays = [("eu".into(), [10, 200][n])].into());
+    assert!(races(&waiting, &PAIRS, 60).is_empty(), "they race 210 ms apart");
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue L328")]
-    fn players_across_the_world_never_meet() {
-        let waiting = queue::<2>(|n, it| it.delays = [("eu".into(), [10, 200][n])].into());
-        assert!(races(&waiting, &PAIRS, 60).is_empty(), "known issue L328: they race 210 ms apart");
-    }
 
     #[test]
     #[should_panic(expected = "known issue L36")]

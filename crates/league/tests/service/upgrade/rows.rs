@@ -154,11 +154,8 @@ async fn check_placings(field: &Field, old: &Tables, new: &[Value]) {
         );
         assert_eq!(is["change"]["is_partial"] == true, was["is_partial"] == 1, "{was}");
         assert_eq!(is["fate"], was.get("fate").map_or(Value::Null, parsed));
-        // The standard library reads a number to the last bit, as `serde_json` may not.
-        let change = text.split("\"change\":").nth(seat + 1).unwrap();
         for name in ["blame", "rating", "uncertainty", "fine", "suspicion"] {
-            let number = change.split_once(&format!("\"{name}\":")).unwrap().1;
-            assert_eq!(number.split([',', '}']).next().unwrap().parse().ok(), was[name].as_f64());
+            assert_eq!(is["change"][name].as_f64(), was[name].as_f64());
         }
     }
     for player in &old["players"] {
