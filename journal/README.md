@@ -21,6 +21,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [one-word](one-word.md) | One peer's word may make another wait, but never sign. |
 | | [strikes](strikes.md) | When verdicts can't decide, all halt, and the log strikes seats out after one frame. |
 | | [leaving](leaving.md) | A leaver stays a member until the rest can spare it. |
+| | [countersigning](countersigning.md) | A seat that is out at the last frame keeps its place only by signing for it. |
 | | [fixed-places](fixed-places.md) | Teams are signed at the start, and a finisher's place when it leaves. |
 | | [fair-standings](fair-standings.md) | Each checkpoint vote says whether a race may be rated by it, and a duel stops without such votes. |
 | | [restarts-in-turn](restarts-in-turn.md) | After a split vote the smaller side goes over at once, so admissions don't pile up. |
@@ -93,7 +94,11 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [final-figures](final-figures.md) | The simulated figures on a fresh seed, beside version 4 and GGRS. |
 | [promises-on-9ac88b22](promises-on-9ac88b22.md), [promises-on-efde7019](promises-on-efde7019.md), [promises-on-8093685b](promises-on-8093685b.md), [promises-on-5b4cea25](promises-on-5b4cea25.md), [promises-past-runs](promises-past-runs.md) | The promises, checked on the releases of versions 5 and 6. |
 | [version-6](version-6.md), [when-a-leaver-may-go](when-a-leaver-may-go.md), [one-more-word](one-more-word.md), [detours](detours.md), [sticks](sticks.md) | What is behind the fixes of version 6. |
+| [join/lobby-and-page](join/lobby-and-page.md) | The lobby, `join` and the page in version 7, the queues of their tests, and the page's dead ends. |
 | [join/model-and-audit](join/model-and-audit.md) | The model, the fuzzers and the audit in version 7, and two holes that the model found. |
+| [join/bindings](join/bindings.md) | C, C# and Bevy in version 7: fixes that had not reached parties and leavers, and what their builds cost. |
+| [join/checker-and-tables](join/checker-and-tables.md) | The lab in version 7: races that had stopped showing their bug, and a checker that sees a wrong place. |
+| [join/saved-files](join/saved-files.md) | What was saved of protocol 6 and why, and the released league on version 7. |
 | [unreleased](unreleased.md) | Work that is only in the history. |
 
 ## Decisions that were replaced

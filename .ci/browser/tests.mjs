@@ -6,8 +6,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { hiddenFinish, lastScreen, missedResult, nativeFillsGap, nativeGuests, nextEvening, oldTabs, secondLobby, seenAgain } from "./afterwards.mjs";
 import { setClocks, sleepers } from "./clocks.mjs";
+import { ends } from "./ends.mjs";
 import { figures } from "./figures.mjs";
-import { hiddenAddress } from "./hiding.mjs";
+import { hiddenAddress, hiddenSwap } from "./hiding.mjs";
 import { gapStays, lateProof, rivalsGone, stuckDatabase, stuckRejoin, tabsAlone, thumb } from "./keeping.mjs";
 import { links } from "./links.mjs";
 import { company, fitted, party, regulars } from "./party.mjs";
@@ -160,6 +161,7 @@ const tests = {
   },
 
   hidden_address: hiddenAddress,
+  hidden_swap: hiddenSwap,
 
   async watching() {
     await replays(await spectators());
@@ -614,6 +616,7 @@ const tests = {
   lobby,
   upright,
   ...links,
+  ...ends,
   missed_result: missedResult,
   hidden_finish: hiddenFinish,
   last_screen: lastScreen,

@@ -1,7 +1,7 @@
 # The worlds of .ci/nat for a ticket's race, over iroh.
 
-worlds+=([cones]=30 [symmetric]=40 [lossy]=35 [lossy_direct]=35 [spoiled_punch]=30 [unseen]=25 [moved]=35 [host_moved]=25 [offline]=20
-    [unread]=15 [again]=40 [hidden]=20 [outage]=35 [forgotten]=35 [throttled]=15 [no_path]=20 [deserted]=80)
+worlds+=([cones]=30 [symmetric]=35 [lossy]=35 [lossy_direct]=30 [spoiled_punch]=30 [unseen]=25 [moved]=35 [host_moved]=75 [offline]=15
+    [unread]=10 [again]=40 [hidden]=20 [outage]=35 [forgotten]=35 [throttled]=5 [no_path]=30 [deserted]=70)
 
 # Holes are punched between two ordinary routers. When that path dies the relay takes over.
 cones() {
@@ -250,7 +250,10 @@ host_moved() {
     for name in b c d e; do says $name "Racing: 7 links"; done
     inside pc1 ip -batch - <<<$'address flush dev eth\naddress add 192.168.1.9/24 dev eth'
     for name in ann b c d e; do says $name "Result verified"; done
-    agree 8 "" pc1 pc2
+    has_no_player() { [ -z "$(ip netns pids "$prefix-$world-$1" | xargs -I@ grep -sLzx serve /proc/@/cmdline)" ]; }
+    for computer in pc1 pc2; do until_true "the players on $computer have ended" has_no_player $computer; done
+    # The server takes up to 60 s to give up the sockets at its old address, and ends 15 s later. The race was 15 of those.
+    patience=65 agree 8 "" pc1 pc2
 }
 
 # Two guests of a LAN reach the host but not each other. Both are told, and the others pass on what they send.

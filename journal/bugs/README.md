@@ -386,7 +386,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R640. Seats just beyond the allowance were put out again and again](R640-just-too-far.md) | fixed | A seat that is 142 to 158 ms from most others, and that a quorum has waited for, has 5 frames more of input delay until that is forgiven |
 | [R641. Serving a repair cost a steady seat an input](R641-serving-a-repair.md) | fixed | A liar who keeps asking for pieces has drops take up to 4 frames longer |
 | [R642. A far seat that stalls every 4 s hardly races](R642-a-stall-every-four-seconds.md) | open | None |
-| [R643. Twelve with sticks take a longer delay beside a deaf seat](R643-twelve-sticks-and-a-deaf-seat.md) | open | None |
+| [R643. Twelve with sticks take a longer delay beside a deaf seat](R643-twelve-sticks-and-a-deaf-seat.md) | gone | None |
 | [R661. A frozen game that woke marked the race over for the launch that had replaced it](R661-a-woken-game-ends-the-race.md) | fixed | None |
 | [R662. Native seats leaked TURN allocations, until nobody had a relay](R662-turn-allocations-leak.md) | fixed | A first link through TURN opens two round trips to that server later |
 | [R665. With the server dead, two new addresses in a few seconds removed a guest by the link](R665-two-new-addresses.md) | fixed | Where there are several paths, the end of an outage can be noticed a second later |
@@ -421,7 +421,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [C41. Now and then Wine failed to start a process, and said nothing](C41-wine-fails-to-start.md) | fixed | None to players |
 | [C252. `check` never looked at a late proof](C252-check-ignores-proofs.md) | fixed | None known |
 | [C307. `check` flagged a race in which one seat has two glitches](C307-a-second-glitch.md) | fixed | None |
-| [C311. The gate's searches drew no stick, and at most eight seats](C311-what-the-search-never-draws.md) | fixed, but that the audit stops at eight seats, and the rig hangs no game | About 20 minutes of one core in the gate, in steps that use every core |
+| [C311. The gate's searches drew no stick, and at most eight seats](C311-what-the-search-never-draws.md) | fixed, but that the rig hangs no game | About 20 minutes of one core in the gate, in steps that use every core |
 | [C334. `check` said that every promise held in races that show a known bug](C334-excuses-pass-for-held.md) | fixed, but that a hold still fails no run of `check` | A race with a hold is checked twice |
 | [C401. A crash could pass the tests behind routers, and luck could fail them](C401-a-crash-passes-the-tests-behind-routers.md) | fixed | Both need a C compiler |
 | [C510. The audit's self-test needed a lucky race](C510-the-audit-needed-a-lucky-race.md) | fixed | None |

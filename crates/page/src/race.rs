@@ -55,6 +55,8 @@ struct Status {
     is_overdue: bool,
     /// The host, or the server, is not there.
     is_unanswered: bool,
+    /// The host gathers for the next race.
+    is_lobby_open: bool,
     /// The race may have a result that only the rivals can give this tab.
     lacks_result: bool,
     /// The STUN and TURN servers that it does without.
@@ -69,7 +71,7 @@ pub struct Racer {
     locker: Locker,
     key: SecretKey,
     endpoint: Option<Endpoint>,
-    /// From the first lobby that this page is let into.
+    /// From the first lobby that this page is let into, or the first result that it shows.
     company: Option<Company>,
     /// A host's, even in the race: a guest may have missed the card.
     room: Option<Room>,
@@ -81,6 +83,8 @@ pub struct Racer {
     picture: Picture,
     scene: Scene,
     is_pressed: bool,
+    /// An earlier page began this race.
+    is_back: bool,
     bot: Option<Bot>,
     is_traced: bool,
     has_touch: bool,
@@ -95,7 +99,13 @@ pub struct Racer {
 }
 
 enum Phase {
-    Lobby { lot: Lot, visit: Option<Box<Visit>>, notice: Option<Notice> },
+    /// While there is `news` of why it has to wait, a player who has raced is shown that with its last race.
+    Lobby {
+        lot: Lot,
+        visit: Option<Box<Visit>>,
+        notice: Option<Notice>,
+        news: Option<String>,
+    },
     Racing(Box<Player<Watched>>, Live),
     Over,
 }
@@ -132,6 +142,7 @@ impl Racer {
             picture: Picture::on(canvas)?,
             scene: Scene::new(Skidline::new(rules), Seat::new(0).expect("every race has a seat 0")),
             is_pressed: false,
+            is_back: false,
             bot: has_bot.then(|| Bot::new(u64::from_le_bytes(random().0), BOT_PRESSES_PER_S)),
             is_traced,
             has_touch: false,
@@ -163,6 +174,7 @@ impl Racer {
             // A fresh life, which can rejoin the race but never start it.
             (false, _) => {
                 racer.race(card, random())?;
+                racer.is_back = true;
                 racer.doubt = (!racer.is_host()).then(|| Doubt::new(racer.lot()));
             }
             (true, false) => {
@@ -193,6 +205,12 @@ impl Racer {
         if let Phase::Racing(player, live) = &mut self.phase {
             let button = self.bot.as_mut().map_or(self.is_pressed, |bot| bot.button(now()));
             live.refresh(player, button, &mut self.scene)?;
+            // Its rival alone is no quorum to let it in, so no wait is of use.
+            let is_doomed = self.is_back && player.roster().seats().len() == 2;
+            if is_doomed && player.holdup().is_some_and(|it| !it.is_overdue()) {
+                self.scene.stage =
+                    Stage::Waiting("A race of two can't go on after a reload".into());
+            }
             // It has chosen to go, and has no button left with which to say so again.
             if player.has_left() && !player.is_unranked() {
                 player.leave();
@@ -205,24 +223,25 @@ impl Racer {
                 (self.locker.is_over, self.locker.result) =
                     (true, ending.result().map(RaceResult::to_json));
                 self.locker.has_left = player.has_left();
-                if let Stage::Over(verdict) = &mut self.scene.stage {
-                    if matches!(
-                        ending,
-                        Ending::NoQuorum(Obstacle::NotAdmitted | Obstacle::Absent(_))
-                    ) {
-                        verdict.summary += ". The race may have ended without you";
-                    }
-                    if matches!(ending, Ending::NoQuorum(_)) && self.scene.race.frame() <= Frame(0)
-                    {
-                        verdict.summary += NO_LINK;
-                    }
-                    self.locker.summary = Some(verdict.summary.clone());
-                }
                 let statement = ending.result().and_then(|it| it.verify(player.roster()).ok());
                 self.end = statement.and_then(|it| match it.outcome {
                     Outcome::Finished { frame, ranking, .. } => Some((frame, ranking, it.removed)),
                     Outcome::Void { .. } => None,
                 });
+            }
+            // An unranked finish is shown long after the ending.
+            if let (Some(ending), Stage::Over(verdict), None) =
+                (player.ending(), &mut self.scene.stage, &self.locker.summary)
+            {
+                if matches!(ending, Ending::NoQuorum(Obstacle::NotAdmitted | Obstacle::Absent(_)))
+                    && !player.is_unranked()
+                {
+                    verdict.summary += ". The race may have ended without you";
+                }
+                if matches!(ending, Ending::NoQuorum(_)) && self.scene.race.frame() <= Frame(0) {
+                    verdict.summary += NO_LINK;
+                }
+                self.locker.summary = Some(verdict.summary.clone());
             }
             if let Some((last, ranking, removed)) = &self.end {
                 // An earlier frame may rest on guesses.
@@ -401,6 +420,7 @@ impl Racer {
         status.watch_link = self.locker.feed.map(|_| self.follow().to_string());
         status.is_overdue =
             status.phase == "racing" && matches!(self.scene.stage, Stage::Overdue(_));
+        status.is_lobby_open = self.company.as_ref().is_some_and(Company::is_lobby_open);
         status.lacks_result = self.lacks_result();
         status.is_busy = matches!(self.phase, Phase::Racing(..));
         status.seat = Some(self.scene.seat).filter(|_| status.phase != "lobby");
@@ -488,7 +508,7 @@ impl Racer {
                 .trace(|lines| TRACE.with_borrow_mut(|it| *it += &String::from_utf8_lossy(lines)));
         }
         self.booth = self.open_booth(&card);
-        self.end = None;
+        (self.end, self.is_back) = (None, false);
         self.phase = Phase::Racing(Box::new(player), Live::default());
         let locker = &mut self.locker;
         (locker.result, locker.abandonment, locker.summary) = (None, None, None);

@@ -1,6 +1,6 @@
 //! When this peer countersigns, and what it knows of the [`Absentees`] at the finish.
 
-use super::{Facts, ending};
+use super::{Facts, giving_up, player};
 use crate::finish::absentees::{Absentees, awaited};
 use crate::protocol::checkpoint::{Checkpoint, Countersign};
 use crate::{PerSeat, Seats};
@@ -8,13 +8,14 @@ use crate::{PerSeat, Seats};
 /// The newest certificate, if this seat's player is there and may have had no hand in its frame.
 ///
 /// A peer with no state can't tell which frame is the last, so it signs each. Ask only when the game has just run, or
-/// has come to the last frame.
+/// has come to the last frame. It says nothing for the state, and so does not wait to believe that.
 pub fn due(facts: &Facts) -> Option<Countersign> {
-    let Checkpoint { frame, state, .. } = facts.checkpoints.newest()?.body;
+    let Checkpoint { frame, state, .. } =
+        *facts.checkpoints.with_a_quorum().max_by_key(|it| it.frame)?;
     let roll = facts.history().at(frame).filter(|_| !facts.recovery.has_lost_state());
     let is_due = roll.is_none_or(|it| it.forfeits_from(facts.me).is_some())
         && !facts.checkpoints.countersigners(frame).contains(facts.me)
-        && !ending::reports_leaving(facts)
+        && !player::reports_leaving(facts)
         && facts.finish.ending().is_none();
     is_due.then_some(Countersign { frame, state })
 }
@@ -41,7 +42,7 @@ pub fn absentees<'a>(facts: &Facts<'a>) -> Option<Absentees<'a>> {
         crossed: facts.simulation.crossed(),
         members: facts.lineup().members(),
         countersigners: facts.checkpoints.countersigners(last.frame()),
-        excused: absent.filter(|seat| ending::is_excused(facts, seat)),
+        excused: absent.filter(|seat| giving_up::is_excused(facts, seat)),
         certified_for: facts.finish.certified_for(),
         missed_for: PerSeat::from_fn(|seat| facts.attendance.witness().missed_for(seat)),
     })
