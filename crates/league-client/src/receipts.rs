@@ -85,9 +85,9 @@ impl<K: Ord + Clone> Receipts<K> {
         if Instant::now() >= self.check_at {
             let checked = self.check_cheaply(client, key).await;
             let (wait, retry) = match checked {
-                // There may be more.
+                // There may be more. The pause leaves most of what a player may send for its queueing.
                 Ok((ref doubted, _)) if doubted.len() == MOST_RECEIPTS => {
-                    (Duration::ZERO, FIRST_RETRY)
+                    (FIRST_RETRY, FIRST_RETRY)
                 }
                 Ok((_, age)) => (CHECK_EVERY - age, FIRST_RETRY),
                 Err(_) => (self.retry, CHECK_EVERY.min(2 * self.retry)),
