@@ -164,7 +164,7 @@ export async function leagueRecord() {
   assert.equal((await tab.state()).phase, "leaving");
 }
 
-/** The tab is away at the finish, and its rivals have gone when it is back. Then it goes back to that race with nothing but the league. */
+/** The tab is away at the finish, and its rivals have gone when it is back. The league gives it the result. */
 export async function leagueMissedResult() {
   const [link, start] = await open(5);
   await start();
