@@ -681,7 +681,7 @@ async def copy_on_old_tables(rig: Rig, pg: Postgres, version: int) -> Copy:
     """It is not running."""
     copy: Copy = await rig.copy("--database", pg.url())
     copy.kill()
-    [(key,)] = pg.select("SELECT key FROM league")
+    [(key,)] = pg.select("SELECT owner FROM league")
     [(tables,)] = pg.select("SELECT string_agg(relname, ',') FROM pg_stat_user_tables WHERE relname !~ 'sqlx'")
     pg.select(f"DROP TABLE {tables}; DROP FUNCTION hex, unhex; DELETE FROM _sqlx_migrations WHERE version > {version}")
     for migration in sorted((ROOT / "crates/league/migrations").iterdir())[:version]:

@@ -76,7 +76,8 @@ def violations(record, get, database):
     def opened(kind, answer):
         sealed = json.loads(answer)
         key.verify(f"skidline league {kind}\n{sealed['text']}".encode(), bytes.fromhex(sealed["signature"]))
-        return json.loads(sealed["text"])
+        # A copy with further signatures is filed in a later commit.
+        return {name: it for name, it in json.loads(sealed["text"]).items() if name != "folio"}
 
     rosters, calls, receipts, sent = {}, defaultdict(set), defaultdict(set), {}
     for request, body, status, answer in record:

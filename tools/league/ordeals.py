@@ -178,8 +178,8 @@ async def cut_upgrade(rig: Rig, kind: str, fixture: str) -> None:
 ORDEALS = {}
 for database in ("SQLite", "PostgreSQL"):
     ORDEALS[f"members_{database}"] = partial(members, kind=database)
-    for release in ("protocol-3", "saved-by-96d1da74"):
-        ORDEALS[f"{release}_{database}"] = partial(cut_upgrade, kind=database, fixture=release)
+    for release in ("protocol-3", "saved-by-96d1da74", "saved-by-5b4cea25", "saved-by-054b4d11/sqlite"):
+        ORDEALS[f"{release.partition('/')[0]}_{database}"] = partial(cut_upgrade, kind=database, fixture=release)
 
 if __name__ == "__main__":
     CASES.update(ORDEALS)

@@ -16,8 +16,13 @@
 -- A key takes 67 characters of a roster's list. The name of the build may have one in it too.
 CREATE TEMPORARY TABLE seated AS
 SELECT placings.*, strpos(substr(roster, strpos(roster, '"keys":[')), key) / 67 AS seat FROM placings JOIN races ON id = race;
-CREATE TEMPORARY TABLE steps AS
-SELECT key, race, race || substr('0123456789abcdef', seat + 1, 1) AS step FROM seated WHERE length(race) = 27;
+-- From now on a placing is known only by its position. If rows were deleted by hand, the rest would go to other players, or be lost.
+CREATE TEMPORARY TABLE misfits (race TEXT CONSTRAINT a_placing_lacks_its_race_or_a_race_some_of_its_placings CHECK (race IS NULL));
+INSERT INTO misfits SELECT race FROM placings LEFT JOIN races ON id = race GROUP BY race
+HAVING length(race) <> 27 OR COALESCE(MIN(strpos(substr(roster, strpos(roster, '"keys":[')), key)), 0) = 0
+    OR COUNT(*) <> MAX(strpos(substr(roster, strpos(roster, '"keys":[')), ']')) / 67;
+DROP TABLE misfits;
+CREATE TEMPORARY TABLE steps AS SELECT key, race, race || substr('0123456789abcdef', seat + 1, 1) AS step FROM seated;
 
 DROP INDEX leaderboard;
 ALTER TABLE players RENAME TO fat_players;
@@ -180,6 +185,9 @@ DROP TABLE fat_nonces;
 
 -- The builds that the operator has named. `closed` is what the players of one are told, while they may not queue.
 CREATE TABLE builds (name TEXT PRIMARY KEY, closed TEXT);
+
+-- Every release reads that column on each new connection. So an older copy that had none open as this began gets none.
+ALTER TABLE league RENAME COLUMN key TO owner;
 
 -- No paper could be handed in while this ran.
 UPDATE league SET down_until = up_at WHERE down_until < up_at;

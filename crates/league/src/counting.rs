@@ -24,6 +24,7 @@ use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 use crate::tables::{Paper, Race};
 use crate::uptime::Uptime;
+pub use copies::{merge as merge_copies, signers};
 use ledger::long::{self, Draft};
 use ledger::{Case, Filed, Filing, Motion};
 use probe::Probe;

@@ -209,17 +209,32 @@ fn has(is: &Value, was: &Value) -> bool {
     }
 }
 
-/// Its reads stand for a copy of any release.
 #[tokio::test]
 async fn no_table_is_rewritten_while_an_older_copy_runs() {
+    beside_an_older_copy(Duration::ZERO).await;
+}
+
+/// It has closed the connection that it began with, and has yet to open its next.
+#[tokio::test]
+async fn nor_beside_one_that_has_only_just_started() {
+    beside_an_older_copy(Duration::from_millis(100)).await;
+}
+
+/// Its reads stand for a copy of any release.
+async fn beside_an_older_copy(first_read: Duration) {
     let folder = tempfile::tempdir().unwrap();
     copy_folder(&fixture("../saved-by-96d1da74/league"), folder.path());
     let old = rows::Old::in_(folder).await;
-    let (pool, settings) = (old.pool().await, old.settings());
+    let settings = old.settings();
     if settings.database.is_none() {
-        sqlx::raw_sql("PRAGMA journal_mode = WAL").execute(&pool).await.unwrap();
+        old.run("PRAGMA journal_mode = WAL").await;
+    }
+    let pool = old.pool().await;
+    if first_read.is_zero() {
+        sqlx::raw_sql("SELECT key FROM league").execute(&pool).await.unwrap();
     }
     let matching = async {
+        tokio::time::sleep(first_read).await;
         loop {
             sqlx::raw_sql("SELECT key FROM tickets").execute(&pool).await.unwrap();
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -232,6 +247,31 @@ async fn no_table_is_rewritten_while_an_older_copy_runs() {
     assert_eq!(migrations.unwrap().len(), 3, "the older copies could not start again");
     pool.close().await;
     old.migrate("").await;
+}
+
+/// Each release keeps a connection only if this statement gives its key.
+#[tokio::test]
+async fn an_older_copy_that_was_missed_gets_no_connection() {
+    let field = migrate_whole("../saved-by-054b4d11/sqlite", "ada").await;
+    let pool = field.pool().await;
+    assert!(sqlx::raw_sql("SELECT key FROM league").execute(&pool).await.is_err());
+}
+
+#[tokio::test]
+async fn placings_that_would_go_to_other_players_or_be_lost_stop_the_migration() {
+    for by_hand in [
+        "DELETE FROM placings WHERE key = (SELECT MIN(key) FROM placings)",
+        "DELETE FROM races WHERE id = (SELECT MIN(race) FROM placings)",
+        "UPDATE placings SET key = replace(key, substr(key, 1, 8), '00000000') WHERE key = (SELECT MIN(key) FROM placings)",
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        copy_folder(&fixture("../saved-by-054b4d11/sqlite/league"), folder.path());
+        let old = rows::Old::in_(folder).await;
+        old.run(by_hand).await;
+        let refusal = League::open(old.settings()).await.err().expect(by_hand);
+        assert!(format!("{refusal:#}").contains("a_placing_lacks_its_race"), "{refusal:#}");
+        old.run("SELECT key, form FROM placings").await;
+    }
 }
 
 /// A table is in the way of its last statements.

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use skidline_league_client::{Leaderboard, PlayerPage, RacePage, RaceState, Standing};
-use skidline_sync::PublicKey;
+use skidline_sync::{PublicKey, RaceResult};
 use skidline_terminal::say;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::{Books, Load};
+use crate::counting::signers;
 use crate::http::PAGES_KEPT;
 use crate::rating::Form;
 use crate::trials::fill;
@@ -24,12 +25,18 @@ pub async fn check(load: &Arc<Load>, books: Books) -> Result<bool> {
     let read = |race: &String| {
         let (load, readers, path) = (load.clone(), readers.clone(), format!("/v1/races/{race}"));
         let client = load.client();
-        async move { load.insist(&readers, || client.get::<RacePage>(&path)).await }
+        async move {
+            let page = load.insist(&readers, || client.get::<RacePage>(&path)).await?;
+            let path = format!("{path}/result");
+            let result = load.insist(&readers, || client.get::<RaceResult>(&path)).await?;
+            anyhow::Ok((page, signers(&result)))
+        }
     };
     let (mut pages, mut due) =
         (JoinSet::from_iter(confirmed.keys().map(read)), HashMap::<PublicKey, Form>::new());
     while let Some(page) = pages.join_next().await {
-        let Ok(page) = page?.inspect_err(|error| faults.push(format!("a race is lost: {error}")))
+        let Ok((page, kept)) =
+            page?.inspect_err(|error| faults.push(format!("a race is lost: {error}")))
         else {
             continue;
         };
@@ -39,6 +46,10 @@ pub async fn check(load: &Arc<Load>, books: Books) -> Result<bool> {
                 "{:?} was confirmed, and is {:?} since {}",
                 race.receipt, page.state, page.since
             ));
+        }
+        if kept != race.signers {
+            let (name, sent) = (&race.receipt.race, &race.signers);
+            faults.push(format!("race {name} has the signers {kept:?}, and was sent {sent:?}"));
         }
         for (place, key) in (1..).zip(&race.ranking) {
             let form = due.entry(*key).or_insert_with(|| before(key));
