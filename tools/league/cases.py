@@ -918,6 +918,7 @@ async def promotion(rig: Rig, fault: str) -> None:
     races = await asyncio.gather(*(copy.race(keys(8)) for _ in range(12)))
     receipts = [asyncio.create_task(insist(copy, it, it.start().finish(ORDER))) for it in races]
     await asyncio.wait(receipts, return_when=asyncio.FIRST_COMPLETED)
+    is_noted = f"SELECT id FROM league WHERE down_until >= {int(time.time() * 1000)}"
     if fault == "silent":
         old.signal(signal.SIGSTOP)
     else:
@@ -927,6 +928,7 @@ async def promotion(rig: Rig, fault: str) -> None:
         began = time.time()
         await asyncio.wait_for(asyncio.gather(finished(copy, 1), *receipts), 90)
         print(f"a whole race {time.time() - began:.1f} s after the promotion")
+        await until(lambda: new.select(is_noted), "it counts as no outage")
     finally:
         if fault == "silent":
             old.signal(signal.SIGCONT)

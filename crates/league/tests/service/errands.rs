@@ -7,13 +7,14 @@ use axum::http::Uri;
 use axum::response::Redirect;
 use axum::routing::get;
 use serde_json::json;
+use skidline_league::trials::Notary;
 use skidline_league::{League, Switch};
 use skidline_league_client::{
-    BlockingClient, CHECK_EVERY, Client, Credentials, Entry, Error, ICE, PaperKind, RECENT,
-    Receipts, WAIT_FOR_A_RIDE, http_client, unix_ms,
+    BlockingClient, CHECK_EVERY, Client, Credentials, Entry, Error, ICE, MOST_RECEIPTS, PaperKind,
+    RECENT, Receipt, Receipts, Signed, WAIT_FOR_A_RIDE, http_client, unix_ms,
 };
-use skidline_net::{DataFolder, fresh_key};
-use skidline_sync::{Config, Finality, Roster, SecretKey, Summary};
+use skidline_net::{DataFolder, fresh_key, read_key};
+use skidline_sync::{Config, Finality, RaceResult, Roster, SecretKey, Summary};
 use tokio::task::JoinSet;
 
 use crate::field::*;
@@ -118,6 +119,39 @@ async fn a_copy_that_rides_gets_its_receipt_only_once_its_own_signatures_and_vot
         let papers = field.papers(&race).await;
         assert_eq!((papers[0]["signatures"].as_object().unwrap().len(), papers.len()), due);
     }
+}
+
+/// They are the load's.
+#[tokio::test]
+async fn each_seat_has_a_copy_of_its_own_and_all_their_signatures_are_kept() {
+    let field = Field::open("--seats 8").await;
+    let race = field.race().await;
+    let copies = Notary::finish_at_each_seat(&race.roster, race.keys.clone(), order("01234567"));
+    for (seat, copy) in race.roster.seats().iter().zip(&copies) {
+        let rulings = copy.log.iter().map(|it| it.signers());
+        assert!(rulings.chain([copy.signers()]).all(|it| it.len() == 5 && it.contains(seat)));
+        field.by_errand(&race, copy).await.unwrap();
+    }
+    let path = format!("/v1/races/{}/result", race.id());
+    let kept: RaceResult = field.copies[0].get(&path).await.unwrap();
+    let rulings = kept.log.iter().map(|it| it.signers());
+    assert!(rulings.chain([kept.signers()]).all(|it| it == race.roster.seats()));
+}
+
+#[tokio::test]
+async fn a_full_batch_of_receipts_in_doubt_is_soon_followed_by_the_next() {
+    let field = Field::open("--seats 2").await;
+    let (race, league) =
+        (field.race().await, read_key(&field.settings.data.join("league.key")).unwrap());
+    let receipt = field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+    let old = Signed::seal(&league, &Receipt { folio: None, ..receipt });
+    let mut receipts = Receipts::default();
+    (0..=MOST_RECEIPTS).for_each(|at| receipts.keep(at, old.clone()));
+    let doubted = receipts.check_if_due(&field.copies[0], &race.keys[0]).await.unwrap();
+    assert_eq!(doubted.len(), MOST_RECEIPTS);
+    assert!(receipts.due() <= std::time::Instant::now() + CHECK_EVERY / 10);
+    tokio::time::sleep_until(receipts.due().into()).await;
+    assert_eq!(receipts.check_if_due(&field.copies[0], &race.keys[0]).await.unwrap().len(), 1);
 }
 
 #[tokio::test]
