@@ -48,16 +48,42 @@ The first six were found by reading, and each has a test in `node/tests/counters
 - **The game must have run after the certificate.** The trial asked that it had run in the last moment, which a new process passes before its game has run at all.
 - **A voter whose game has hung seconds a removal** that more have prevoted than can be liars. It can't know the last frame, and among four the rest may need it. In version 6 it could go by the roll.
 - **A no-show is out from the first frame.** The model found that one which came only to say that it had left was dated from then. To mend it deleted a special case.
+- **An absence is made up.** The wait ran on while a seat was cut off, and had no certificate to sign. One that was back in time with its game in a hitch was then last, in 9 races of 9, and in none with version 6.
+  It is now given the beats that it lost, once it is back, and a window of them at most. [The attacks](attacks-on-version-7.md) have the options.
 
 ## The row that failed
 
 In `finish-waits-for-a-seat-that-dies-twice` a peer gave up 9 s too soon, with the trial and at first here. The seat is back for 0.3 s, countersigns, and dies again. So no signature is awaited, but the finish still waits a window for any proof of a fork that it may bring.
 Version 6 had waited for its window too, and only that wait had earned patience. The wrong guess was that the new timer did not earn it. Now a beat of either wait earns what a frame would. The row passes on 20 seeds of 20.
 
+An absence that is made up to a seat does not include the time for which it had left. Otherwise the hung game of `no-quorum-beside-the-result`, which gives up its seat and is launched again, kept its place after 22 s away.
+
+A player who quit 45 ms before its own screen had the last frame was last, on 1 seed of 20 of `unheard-and-quits-after-the-finish`. Version 6 had dated that by the frames decided, and so does this now, for a second after the last.
+
+## A beat is not always a frame
+
+The timers first counted beats. A voter with a display of 30 Hz on one thread takes half as many, so its window took 20 s. In `paused-through-a-standstill` the quorum needed its vote, and a seat that had been away for 12 s kept its place.
+In version 6 the roll's frames had covered for that. Each beat now counts for the frames of time since the last (`pacer/spans.rs`).
+
+## Behind a full relay
+
+One seed of each row had passed. On twenty, `restart-behind-a-busy-relay` ranked a seat last that was heard throughout, which version 6 did not: three seats are heard only through one whose uplink is full.
+The argument takes a timely seat, and this one is not. A presence is made anew all the time, so one copy gets through. A countersignature is made once, and first needs the certificate.
+
+| | wrongly last | no result |
+|---|--:|--:|
+| as first built | 3 of 20 | 0 |
+| a countersignature goes however full the line is | 2 of 20 | 0 |
+| and a certificate need not be believed to be signed | 9 of 60 | 0 |
+| and the last votes go likewise, to everyone | 0 of 60 | 3 |
+| **the same, only to seats that have yet to countersign** | 0 of 80 | 0 |
+
+Only the last votes made a difference that these counts show. To push them to everyone lost results, and let liars add to anyone's upload with votes on other frames.
+
 ## What it costs
 
 - A message for each checkpoint from a seat that is out. A race in which all drive the last frame sends none, and waits for nothing.
-- The result waits 11.2 s for a game that has hung, where it waited about 10.5. A rival's restart or hitch stops that clock.
+- The result waits 11.2 s for a game that has hung, where it waited about 10.5. A rival's restart or hitch stops that clock. If that seat is also cut off for a while after the finish, the wait is as much longer, and 21.2 s at most.
 - A seat that is out and deaf through all of that wait is last, though it is heard. So is one whose game is away for all of it.
 - A player who quits while out is removed as timed out, after its window, and no longer brought back at the finish to say that it has left.
 

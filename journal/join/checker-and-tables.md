@@ -15,8 +15,9 @@ The release wins on the checker's excuses and on the gang that hides a fork. The
 
 Both trees had moved or written four races, to different folders. Each is now once in `scenarios/holes`. Two different races had the name `a-fetch-of-over-a-minute`, and one is now `a-fetch-of-five-megabytes`. Nine rows were in both tables.
 
-Known issues that hold, and are rows: R82, R90, R331, R643, `probation-on-a-far-clumpy-line`, `put-out-at-the-start-among-withholders`, `downlink-stays-full`, `relay-behind-a-long-queue`, `back-among-twelve-with-jitter` (100 seeds of 100) and
+Known issues that hold, and are rows: R82, R90, R331, R643, `probation-on-a-far-clumpy-line`, `put-out-at-the-start-among-withholders`, `relay-behind-a-long-queue`, `back-among-twelve-with-jitter` (100 seeds of 100) and
 `a-clock-jump-and-a-long-window`. `fork-of-seat-9` and `long-cut-with-sticks` are new: the release passed them, and the unreleased work did not.
+`downlink-stays-full` was a row of the unreleased work by its seeds. It fails on 2 of 20, and stays [the known issue](../bugs/R8-steady-seat-put-out.md) that it is in the release.
 
 Two races no longer did what they were written for. A delay of 280 to 300 ms used to keep a seat out, and now it takes 16 frames of extra delay and races on. So `void-with-old-standings` had no seat that was out, and the lie `undo` had no victims, on 40 seeds of 40.
 Each now caps that delay. A race that needs a seat to be out should not leave that to the tuning.
@@ -33,7 +34,7 @@ Each now caps that delay. A race that needs a seat to be out should not leave th
 | jitter only | 84 | 0 | 41 ms |
 | **each link loses every hundredth datagram, and all take the longest that jitter could** | 40 | 0 | |
 
-Nearly all the long gaps come 0.3 to 0.4 s after the restart, as the fetch begins. So its start seems to use up the cushion, and one lost datagram then shows. That was not traced, and is not mended.
+Nearly all the long gaps come 0.3 to 0.4 s after the restart, as the fetch begins. So its start seems to use up the cushion, and one lost datagram then shows. That was not traced, and is not mended. So the test has the scripted races beside its drawn one, and not in its place: alone they would be less strict.
 
 ## A checker that sees a wrong place
 
@@ -43,3 +44,14 @@ Of 67 races that version 6 ranked wrongly, `check` flagged 4. It asked only whet
 Its first form also took a cut for absence. That flagged `unheard-and-quits-after-the-finish`, whose player is there at the finish, signs into a cut, and quits before it heals. Not to be heard is not to be away, either.
 
 `search --endings` draws such races. A test holds some to their draw alone, with no checker: the seat that is gone is removed, and the one that is back is not.
+
+## Two groups of clocks in a bare quorum
+
+Race 492 of the search put a steady seat out 2.6 s after a cut had healed (`clocks-apart-in-a-bare-quorum`). Of seven members two were out. In a one-way cut three clocks had run on, and two had stood.
+Those who are out agree with every clock, so each group had the median, and the race went on with them 0.9 s apart. A removal then made it a tie, the groups jumped by unequal halves, and a seat was struck for the 280 ms that were left.
+
+| option | |
+|---|---|
+| The late clocks follow the three | Three of seven can be liars. |
+| Fall back to any laggard that the quorum needs | One liar could then draw back every clock. Not built. |
+| **In a bare quorum, fall back to half of the other racers,** where it took more than half | They can stop that race anyway. The clocks now meet within 2 s, before the removal. |

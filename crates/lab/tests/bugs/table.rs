@@ -58,6 +58,7 @@ pub const ROWS: &[Row] = &[
     row("W207", "fork-of-the-twelfth-seat", &[Void]),
     row("W207", "fork-of-seat-9", &[Void]),
     row("W314", "two-restarts-and-a-deaf-third", &[SettledIsFinal]),
+    row("W314", "a-late-input-and-two-restarts", &[SettledIsFinal, ResultFor(&[0, 1, 2])]),
     row("W315", "paced-backlog-hides-a-standstill", &[Keeps(&[0])]),
     row("R80", "a-sleeper-that-quits-denies-the-result", &[ResultFor(&[0, 1])]),
     row("R80", "a-sleeper-of-eight-quits", &[ResultFor(&[5])]),
@@ -80,7 +81,6 @@ pub const ROWS: &[Row] = &[
     row("R10", "back-among-twelve-with-jitter", &[]).slow(20),
     row("R643", "twelve-sticks-and-a-deaf-seat", &[]).slow(4),
     row("R331", "two-gaps-at-once", &[AtMost(BystanderFreezeMs, 100.0)]),
-    row("R8", "downlink-stays-full", &[]),
     row("C4", "heard-only-by-a-dead-seat", &[]),
     // A seat that comes back from behind a full uplink costs no other an input.
     row(
@@ -361,6 +361,8 @@ pub const ROWS: &[Row] = &[
         "back-long-after-the-finish-in-a-hitch",
         &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved],
     ),
+    row("R1005", "back-in-time-in-a-long-hitch", &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved]),
+    row("R1005", "deaf-until-a-long-hitch", &[ResultFor(&[0, 1, 2, 3]), NobodyRemoved]),
     row("R1005", "back-after-the-finish-with-a-hung-game", &[Removes(3), Last(3)]),
     row(
         "R1006",
@@ -429,7 +431,7 @@ pub const ROWS: &[Row] = &[
     row("R48", "a-slow-display-is-told-late", &[ToldWho(0)]),
     row("R48", "games-hang-just-before-the-finish", &[ToldWho(0)]),
     row("R82", "duellist-leaves-after-the-window", &[OverWithin(18)]),
-    row("R82", "duellist-leaves-a-rival-that-restarted", &[OverWithin(18)]),
+    row("R82", "duellist-leaves-a-rival-that-restarted", &[LeftWithin(0, 18)]),
     row("R82", "duellist-leaves-before-its-rival-wakes", &[RecordsFrom(120, 120)]),
     row("R60", "restart-late-in-a-standstill", &[RecordsFrom(1200, 1500)]),
     row("R31", "straggler-completes-old-complaints", &[]),

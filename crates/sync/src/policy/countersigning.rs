@@ -1,7 +1,7 @@
 //! When this peer countersigns, and what it knows of the [`Absentees`] at the finish.
 
 use super::{Facts, giving_up, player};
-use crate::finish::absentees::{Absentees, awaited};
+use crate::finish::absentees::Absentees;
 use crate::protocol::checkpoint::{Checkpoint, Countersign};
 use crate::{PerSeat, Seats};
 
@@ -20,16 +20,13 @@ pub fn due(facts: &Facts) -> Option<Countersign> {
     is_due.then_some(Countersign { frame, state })
 }
 
-/// Whether its game has come to the last frame, and this seat must countersign that.
-pub fn is_awaited(facts: &Facts) -> bool {
-    let last = facts.simulation.finish().and(facts.history().at(facts.simulation.settled()));
-    last.is_some_and(|it| awaited(it, facts.simulation.crossed()).contains(facts.me))
-}
-
-/// Whether its game has come to the last frame, and anyone can countersign that.
-pub fn is_open(facts: &Facts) -> bool {
-    facts.simulation.is_over()
-        && facts.checkpoints.certificate(facts.simulation.settled()).is_some()
+/// The seats that are unheard or hear nobody, once its game has come to the last frame and anyone can countersign that.
+pub fn unreached(facts: &Facts) -> Option<Seats> {
+    facts.simulation.finish().and(facts.checkpoints.certificate(facts.simulation.settled()))?;
+    let deaf = facts.network.reporting(|seat, its| its.heard.without(seat).is_empty());
+    let missed = Seats::ALL.filter(|seat| facts.attendance.witness().missed_for(seat) > 0);
+    // One that has given up its seat is not being kept from signing, and earns a later process no time.
+    Some((deaf | missed) - facts.leavers())
 }
 
 /// `None` until its game has come to the last frame.
@@ -43,7 +40,7 @@ pub fn absentees<'a>(facts: &Facts<'a>) -> Option<Absentees<'a>> {
         members: facts.lineup().members(),
         countersigners: facts.checkpoints.countersigners(last.frame()),
         excused: absent.filter(|seat| giving_up::is_excused(facts, seat)),
-        certified_for: facts.finish.certified_for(),
+        wait: facts.finish.wait(),
         missed_for: PerSeat::from_fn(|seat| facts.attendance.witness().missed_for(seat)),
     })
 }

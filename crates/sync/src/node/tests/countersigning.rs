@@ -92,6 +92,22 @@ fn a_seat_that_is_heard_has_a_window_and_a_second_from_the_certificate() {
 }
 
 #[test]
+fn a_seat_that_comes_back_is_given_the_time_that_it_lost_but_no_more_than_a_window() {
+    let waits = |absences, heard| {
+        let mut rig = finish_without("7");
+        let is_overdue = |rig: &mut Rig| {
+            rig.pass(FRAME).clock_at(FINISH).report("1234567", |it| it.heard = seats("01")).beat();
+            rig.accepts(forfeit("7"))
+        };
+        // In these reports it hears nobody.
+        (0..absences).for_each(|_| assert!(!is_overdue(rig.listen(400, heard))));
+        401 * absences + (1..).find(|_| is_overdue(&mut rig)).unwrap()
+    };
+    assert_eq!([0, 1, 2].map(|it| waits(it, "1234567") - UNSIGNED), [0, 400, 600]);
+    assert_eq!(waits(1, "123456") - UNSIGNED, 399, "it is missed from the second beat");
+}
+
+#[test]
 fn no_window_runs_without_a_quorum() {
     assert!(!finish_without("7").listen(2 * UNSIGNED, "123").accepts(forfeit("7")));
 }
@@ -226,4 +242,69 @@ fn a_seat_does_not_wait_to_believe_a_certificate_and_signs_anew_if_a_strike_undo
     assert!(rig.refresh().has_countersigned(120));
     assert!(!rig.rule(strike("7", 110)).refresh().has_countersigned(120));
     assert!(rig.vouch("12345", checkpoint(120, 2)).refresh().has_countersigned(120));
+}
+
+#[test]
+fn on_a_full_line_the_last_votes_go_on_to_a_seat_only_until_it_has_countersigned() {
+    let mut rig = finish_without("7");
+    let sent_votes = |rig: &mut Rig| {
+        rig.pass(ms(5000)).report("1234567", |_| {}).line(-5000);
+        let is_last_vote = |part: &Part| {
+            matches!(part, Part::Gossip(it) if matches!(&**it, Message::Checkpoint(vote)
+                if vote.seat == seat(5) && vote.body.checkpoint.frame == Frame(FINISH)))
+        };
+        rig.sends().iter().filter(|it| it.1.iter().any(is_last_vote)).map(|it| it.0).collect()
+    };
+    let before: Seats = sent_votes(&mut rig);
+    assert!(before.contains(seat(7)) && !before.contains(seat(1)), "{before:?}");
+    assert!(!sent_votes(rig.countersign_by("7")).contains(seat(7)));
+}
+
+#[test]
+fn a_countersignature_counts_again_if_its_state_is_certified_again_after_a_strike() {
+    let mut rig = Rig::started(REBORN);
+    let Checkpoint { frame, state, .. } = checkpoint(120, 1);
+    let signed = Message::Countersign(rig.field.sign(7, Countersign { frame, state }));
+    assert!(rig.clock_at(120).vouch("12345", checkpoint(120, 1)).takes(signed.clone()));
+    assert!(rig.rule(strike("6", 110)).node.checkpoints.countersigners(frame).is_empty());
+    // To sign it anew makes the same bytes, which are no news.
+    rig.vouch("12345", checkpoint(120, 1)).pass(ms(100)).takes(signed);
+    assert_eq!(rig.node.checkpoints.countersigners(frame), seats("7"));
+}
+
+#[test]
+fn a_voter_that_takes_a_beat_for_two_frames_waits_no_longer() {
+    let beats = |heard| {
+        let mut rig = finish_without("7");
+        let is_due = |_: &i32| rig.pass(FRAME).listen(1, heard).accepts(forfeit("7"));
+        (1..UNSIGNED).find(is_due).unwrap()
+    };
+    assert!((MISSED / 2 - 2..=MISSED / 2 + 2).contains(&beats("123456")));
+    assert!((UNSIGNED / 2 - 2..=UNSIGNED / 2 + 2).contains(&beats("1234567")));
+}
+
+#[test]
+fn the_time_for_which_a_seat_had_left_is_not_made_up_to_it() {
+    let is_overdue = |need| {
+        let mut rig = finish_without("7");
+        rig.report("7", |its| its.need = need).listen(400, "123456");
+        for _ in 400..UNSIGNED {
+            rig.report("7", |its| its.heard = seats("01")).listen(1, "123456");
+        }
+        rig.accepts(forfeit("7"))
+    };
+    assert_eq!([Need::Inputs, Need::Leave].map(is_overdue), [false, true]);
+}
+
+#[test]
+fn a_player_who_leaves_once_the_last_frame_is_decided_need_not_have_seen_it() {
+    let signs = |decided| {
+        let mut rig = Rig::without("0", FINISH - 100);
+        rig.race_to(FINISH - 5).hold("1234567", decided + 2);
+        assert_eq!(rig.node.attendance.history().frame().0 >= FINISH, decided > FINISH);
+        rig.node.leave();
+        rig.node.note_leavers();
+        rig.race_to(FINISH).certify("1234567").refresh().has_countersigned(FINISH)
+    };
+    assert_eq!([FINISH - 4, FINISH + 4].map(signs), [false, true]);
 }
