@@ -916,7 +916,8 @@ async def promotion(rig: Rig, fault: str) -> None:
     both = f"postgres://postgres@127.0.0.1:{new.port},127.0.0.1:{old.port}/postgres"
     copy = await rig.copy("--rate", 100000, "--database", both)
     races = await asyncio.gather(*(copy.race(keys(8)) for _ in range(12)))
-    receipts = [asyncio.create_task(insist(copy, it, it.start().finish(ORDER))) for it in races]
+    # A request that is on its way as the copy meets the new server is stale, once.
+    receipts = [asyncio.create_task(insist(copy, it, it.start().finish(ORDER), stales=1)) for it in races]
     await asyncio.wait(receipts, return_when=asyncio.FIRST_COMPLETED)
     is_noted = f"SELECT id FROM league WHERE down_until >= {int(time.time() * 1000)}"
     if fault == "silent":
@@ -926,7 +927,7 @@ async def promotion(rig: Rig, fault: str) -> None:
     try:
         assert not await asyncio.to_thread(new.run, "pg_ctl", "promote")
         began = time.time()
-        await asyncio.wait_for(asyncio.gather(finished(copy, 1), *receipts), 90)
+        await asyncio.wait_for(asyncio.gather(finished(copy, 1, stales=1), *receipts), 90)
         print(f"a whole race {time.time() - began:.1f} s after the promotion")
         await until(lambda: new.select(is_noted), "it counts as no outage")
     finally:
