@@ -204,7 +204,7 @@ impl Counter {
                 filed = self.filings.ask_by(motion.by(), filing(Some(draft.into()))).await?;
             }
             match filed {
-                Filed::Done(race) => return Ok(race),
+                Filed::Done(race) => return Ok(*race),
                 Filed::Refused(refusal) => return Err(refusal),
                 Filed::Busy | Filed::Long => {}
             }

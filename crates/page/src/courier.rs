@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use skidline_league_client::{
-    Client, Error, Pause, Receipt, Receipts, Signed, http_client,
-};
+use skidline_league_client::{Client, Error, Pause, Receipt, Receipts, Signed, http_client};
 use skidline_sync::{Bytes, SecretKey};
 use skidline_webrtc::random;
 use wasm_bindgen::prelude::*;

@@ -111,7 +111,12 @@ pub struct Racer {
 
 enum Phase {
     /// While there is `news` of why it has to wait, a player who has raced is shown that with its last race.
-    Lobby { lot: Lot, visit: Option<Box<Visit>>, notice: Option<Notice>, news: Option<String> },
+    Lobby {
+        lot: Lot,
+        visit: Option<Box<Visit>>,
+        notice: Option<Notice>,
+        news: Option<String>,
+    },
     Queue(Queue),
     Racing(Box<Player<Watched>>, Live),
     Over,
@@ -429,7 +434,9 @@ impl Racer {
         let mut status =
             Status { link, is_host, frame: self.scene.race.frame().0, ..Status::default() };
         match (&self.phase, &self.scene.stage) {
-            (Phase::Lobby { notice, .. }, Stage::Lobby(_)) => self.show_the_lobby(notice, &mut status),
+            (Phase::Lobby { notice, .. }, Stage::Lobby(_)) => {
+                self.show_the_lobby(notice, &mut status)
+            }
             (Phase::Queue(queue), _) => (status.phase, status.text) = ("queue", queue.text()),
             (_, Stage::Over(verdict)) => {
                 status.names =
@@ -534,7 +541,8 @@ impl Racer {
     }
 
     fn look_up_the_result(&mut self) -> Result<(), JsError> {
-        let (true, Some(client), Some(card)) = (self.lacks_result(), &self.client, &self.locker.card)
+        let (true, Some(client), Some(card)) =
+            (self.lacks_result(), &self.client, &self.locker.card)
         else {
             self.lookup = None;
             return Ok(());

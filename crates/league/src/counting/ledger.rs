@@ -66,7 +66,7 @@ impl Motion {
 
 pub enum Filed {
     /// The race as it then is.
-    Done(Race),
+    Done(Box<Race>),
     /// Another copy held the race or one of its players, a player had no row yet, or the batch had no room.
     Busy,
     /// The race's papers take too long to judge in a transaction, so it needs a draft.
@@ -197,7 +197,7 @@ pub async fn file(
         (None, _) => Filed::Busy,
         (Some(Case { fault: Some(_), .. }), _) => Filed::Refused(Refusal::Unavailable),
         (Some(_), Some(refusal)) => refusal,
-        (Some(case), None) => Filed::Done(case.race.clone()),
+        (Some(case), None) => Filed::Done(case.race.clone().into()),
     };
     Ok(filings.iter().zip(answers).map(answer).collect())
 }
