@@ -90,10 +90,10 @@ One run each, at the lowest priority on a full machine. `league`, `ranked`, `onl
 | Unit tests of `league`, `ranked`, `online`; the guide's `member` and `ranked`; C's `binding` | 65, 8, 10; 7 and 4; 2 |
 | 22 of the 45 cases of `cases.py`: those with a real `join`, of upgrades, of promotions, and four of backups | All pass, after the change below |
 | The three `fixtures/saved-by-*/check.sh` | All hold |
-| `ordeals.py`, the release's database with 110,011 races, killed until it gets through | Whole on SQLite after 22 kills. PGORDEAL |
+| `ordeals.py`, the release's database with 110,011 races, killed until it gets through | Whole on SQLite and on PostgreSQL, each after 22 kills |
 | By hand: two of `ranked.c` and one of `Ranked.cs` in a league on loopback; the new case of `Misuse.cs` | One race, counted; passes |
-| `.ci/python`; clippy of the page for a browser | pass |
-CLIPPY
+| `.ci/python`. Clippy of `league`, `ranked`, `online`, `net`, `c` and `guide`, of the page for a browser, and of Bevy with `league` and its example | pass |
+
 Each test that is named on this page was seen to fail with its change taken out, but for `a_migration_that_is_cut_short_…`, the full lane's, `promotion_*` and the release's own.
 A first round of that broke every new league by mistake, and only its tests of upgrades count.
 
@@ -114,6 +114,7 @@ A first round of that broke every new league by mistake, and only its tests of u
 1. **No browser has loaded the page since this changed it,** not even for a link: `race.js`, `recorder.js`, `locker.js` and `database.js` changed too. Run `.ci/browsers` whole. `league_missed_result` and `league_stuck_database` are new, and may be wrong themselves. D481 and L215 have no test in a tab.
 2. **`league load` has not run with its new files and its new audit.** Run `.ci/league`, and `.ci/league-faults` whole.
 3. **Never run on this code:** `.ci/stack`; the four `league_*` worlds of `.ci/nat`; the rig's ranked races; `.ci/bevy`, `.ci/packages`, `.ci/libraries`, `.ci/ports` and C's `programs`; `.ci/strangers`, whose lock has moved; `riders.py`, `lost_answers.py`, `peak.py` and the other ordeals; the old bugs' reproducers, of which some read the old tables. Then the whole gate.
+   As it lands, delete `journal/unreleased.md`, and the words on cut C in [the list of these pages](README.md).
 4. **Someone who wrote none of it** must check the changed tests above, and hold the promises against a record of clients under load and faults.
 5. **Tests that are missing:** `follow` with an ending of `Replaced`, and the outage of a swamped gate, of too many papers, and of rows that stay held.
 6. **The cost.** The rules are kept in their dear form, and nothing is measured: a filing for each seat's further signatures, a second request and a commit for each call, eight rows of `lives`, and a commit for each page.
