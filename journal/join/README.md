@@ -32,3 +32,7 @@ The conflicts were the easy part. What did harm was a fix that merged cleanly an
 | [saved-files](saved-files.md) | What was saved of protocol 6 and why, and the released league on version 7. |
 
 [The countersignature](../countersigning.md) and [one launch](../one-launch.md) were decided along the way. [A second reading](../second-reading-of-version-7.md) lists each test that changed or went.
+
+## The old reproducers
+
+On `ed2e2289`, 50 of the 51 scripts outside the bindings held. K19's abandoned race shows, as on version 6. The twelve of the bindings held on earlier commits of the join, and were not run again.
