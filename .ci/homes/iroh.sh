@@ -283,10 +283,11 @@ deserted() {
     sleep 4
     until_true "a checkpoint is certified" grep -rq '"checkpoint"' "$dir/pc" --include=seat-0.jsonl
     for name in e f g h; do crash $name; done
-    says ann "Too few in touch without 4 players"
+    says ann "Waiting for 4 players: [0-9]+ s left to come back"
     for name in ann b c d; do kill -INT "$(cat "$dir/$name.pid")"; done
     # A leaver waits for a quorum as long as anyone else.
     patience=110 says ann "Your record of abandonment is"
+    grep -q "^No result. Too few in touch without 4 players" "$dir/ann.log"
     local record
     record=$(sed -n 's/^Your record of abandonment is //p' "$dir/ann.log")
     "$skidline" verify "$record" --roster "$(dirname "$record")/roster.json" --abandonment |
