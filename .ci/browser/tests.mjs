@@ -10,6 +10,7 @@ import { ends } from "./ends.mjs";
 import { figures } from "./figures.mjs";
 import { hiddenAddress, hiddenSwap } from "./hiding.mjs";
 import { gapStays, lateProof, rivalsGone, stuckDatabase, stuckRejoin, tabsAlone, thumb } from "./keeping.mjs";
+import { league, leagueMissedResult, leagueProof, leagueRecord, leagueStuckDatabase } from "./league.mjs";
 import { links } from "./links.mjs";
 import { company, fitted, party, regulars } from "./party.mjs";
 import { Record } from "./record.mjs";
@@ -631,6 +632,11 @@ const tests = {
   company,
   fitted,
   twelve,
+  league,
+  league_proof: leagueProof,
+  league_record: leagueRecord,
+  league_missed_result: leagueMissedResult,
+  league_stuck_database: leagueStuckDatabase,
 
   figures: () => figures(["ticket", "link", "link", "chromium", "chromium", "unpainted", "firefox"]),
   /** The same network with no browser: by WebRTC alone, and by iroh alone. */

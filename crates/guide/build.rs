@@ -32,7 +32,8 @@ fn main() -> io::Result<()> {
     let desync = blocks("../../docs/desyncs.md")?;
     let with_bug = insert(&insert(&renamed, "impl Game for", &desync[0]), "fn step(", &desync[1]);
     fs::write(out.join("desync.rs"), with_bug + &desync[2])?;
-    fs::write(out.join("ranked.rs"), renamed + &ranked.concat())?;
+    fs::write(out.join("unranked.rs"), &renamed)?;
+    fs::write(out.join("member.rs"), renamed + &ranked.concat())?;
     fs::write(out.join("readme.rs"), blocks("../../README.md")?.concat())?;
     fs::write(out.join("guide.rs"), guide)?;
     fs::write(out.join("lab.rs"), lab)

@@ -12,7 +12,7 @@ The folder's lock has no heartbeat, and the seat's lock was never asked.
 A locked folder is used all the same if its seat's lock is held, and has been frozen for 3 s.
 
 ## Tests
-`a_second_launch_has_the_seat_of_a_frozen_guest` in `.ci/strangers`, and `a_folder_that_another_process_has_opens_only_once_that_is_frozen_in_a_race` in `crates/online/src/league/folder/tests.rs`.
+`a_second_launch_has_the_seat_of_a_frozen_guest` in `.ci/strangers`, and `a_folder_that_another_process_has_opens_only_once_that_is_frozen_in_a_race` in `crates/ranked/src/folder/tests.rs`.
 
 ## Cost
 Among players who share a folder and give no names, a latecomer can take a frozen seat as it can a dead one (D85).

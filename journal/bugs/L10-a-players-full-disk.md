@@ -15,7 +15,7 @@ The disk has 30 s for the key and the pin, and then `join` ends with an error. `
 
 ## Tests
 `players_full_disk` in `tools/league/cases.py`, and `a_paper_that_cannot_be_read_is_not_taken_for_none` in `crates/league/tests/service/keeping.rs`.
-`a_lock_that_is_there_is_not_written_to` in `crates/online/src/locker/tests.rs` stands for the frozen disk. That, the read-only disk and the slow read were only run by hand.
+`a_lock_that_is_there_is_not_written_to` in `crates/net/src/folder_lock.rs` stands for the frozen disk. That, the read-only disk and the slow read were only run by hand.
 
 ## Cost
 None known.

@@ -1,6 +1,6 @@
 # L1032. An old copy ended a hearing just after the upgrade, by what it had read before
 
-**State:** fixed, unless the new copy is killed. **Found by:** a tester. It is what [L1025](L1025-an-upgrade-was-no-outage.md) left.
+**State:** fixed, and since the lean tables also if the new copy is killed: older copies must have stopped. **Found by:** a tester. It is what [L1025](L1025-an-upgrade-was-no-outage.md) left.
 
 ## How it showed
 A hearing ran out while the new index waited to be built. The old copy had turned the finishers away, and rated the race by its quitter's record as soon as the index was there, in 3 of 4.

@@ -15,7 +15,7 @@ It is also saved on a thread of its own as the paper is sent.
 A second tester gave the players an earlier receipt. `join` was then waiting for its check of that, and never came to send the paper, in 3 of 3. So `join` also saves the call as the race ends.
 
 ## Tests
-`a_call_that_the_disk_refused_is_saved_though_the_league_hangs` in `crates/league/tests/service/handing_in.rs`, and `a_call_that_the_disk_has_refused_is_saved_as_its_race_ends` in `crates/online/src/league/folder/tests.rs`.
+`a_call_that_the_disk_refused_is_saved_though_the_league_hangs` in `crates/league/tests/service/handing_in.rs`, and `a_call_that_the_disk_has_refused_is_saved_as_its_race_ends` in `crates/ranked/src/folder/tests.rs`.
 
 ## Cost
 A short-lived thread for each such paper. A stuck disk holds `join` for 4 s more after such a race.

@@ -1,6 +1,6 @@
 # L1085. In an upgrade, an old copy can drop the mark of a place that is no win
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. No older copy runs on the lean tables. **Found by:** a tester.
 
 ## How it showed
 A new copy rated a void, whose leader was shown as `1*`. A copy of 5b4cea25 that was still running took a late proof against that leader, who was then shown as `1`. No rating or count of wins was wrong.

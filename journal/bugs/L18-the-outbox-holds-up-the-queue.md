@@ -13,7 +13,7 @@ The outbox waited for the disk on the one thread that the queue needs too. Savin
 The outbox has a thread and connections of its own. The call is waited for for 1 s, and its write then goes on behind. An error ends the program only once the outbox is empty, or after 17 s.
 
 ## Tests
-`players_stuck_disk`, `refused_player` and `late_paper` in `tools/league/cases.py`, and `a_stuck_disk_holds_the_call_for_less_than_the_rivals_wait` in `crates/online/src/league/folder/tests.rs`. The last was seen to fail with the wait of 4 s put back.
+`players_stuck_disk`, `refused_player` and `late_paper` in `tools/league/cases.py`, and `a_stuck_disk_holds_the_call_for_less_than_the_rivals_wait` in `crates/ranked/src/folder/tests.rs`. The last was seen to fail with the wait of 4 s put back.
 
 ## Cost
 One more thread. A disk that takes over a second to save the call gets a warning. An error can be shown 17 s late, if the league is down too.

@@ -12,7 +12,7 @@ Only the name that sorted last was looked at.
 `join` takes the latest folder that has the league's call to the race that it is named for.
 
 ## Tests
-`stray_files_and_folders_hide_no_race_to_rejoin` in `crates/online/src/league/folder/tests.rs`.
+`stray_files_and_folders_hide_no_race_to_rejoin` in `crates/ranked/src/folder/tests.rs`.
 
 ## Cost
 None known.

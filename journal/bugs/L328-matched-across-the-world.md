@@ -1,6 +1,6 @@
 # L328. The league matches players across the world
 
-**State:** open. **Found by:** a review.
+**State:** fixed. No pair is over 110 ms apart unless both have agreed: see [near races](../near-races.md). **Found by:** a review.
 
 ## How it showed, and its cause
 A player with no flags names no delays, and a long wait outweighs any that are named. In a model, 56% of races were over 133 ms.

@@ -9,10 +9,10 @@ The league's clock was set back by two hours between two races. A player who cra
 Only the latest race is rejoined, and that was taken to be the one with the greatest name. A name is the time of the call by the league's clock.
 
 ## Fix
-If that race is not on, the one whose call was saved last is looked at too (`crates/online/src/league/folder.rs`). To go by the files alone would fail likewise when the player's own clock goes back.
+If that race is not on, the one whose call was saved last is looked at too (`crates/ranked/src/folder.rs`). To go by the files alone would fail likewise when the player's own clock goes back.
 
 ## Tests
-`the_last_race_is_rejoined_though_either_clock_has_gone_back` in `crates/online/src/league/folder/tests.rs`.
+`the_last_race_is_rejoined_though_either_clock_has_gone_back` in `crates/ranked/src/folder/tests.rs`.
 
 ## Cost
 A `join` that rejoins nothing by name looks at the date of every saved call. In a folder that was copied without its dates, it may first try a race that this player never saw the end of.

@@ -281,8 +281,8 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L316. A friend's void gave an early leader the win](L316-a-friends-void.md) | fixed for the win and the gain, and open for a defeat that is forestalled | An honest leader gains nothing from a race that a stranger voids |
 | [L319. A restore unrates an abandoned race for good](L319-a-restore-unrates-a-race.md) | open, and has no fix if the silent seats and the possible liars make a quorum | None |
 | [L322. The pages of a large league are slow](L322-slow-pages.md) | open |  |
-| [L325. A database can't be named by two hosts, and no load is shed after an outage](L325-two-hosts-and-no-shedding.md) | open |  |
-| [L328. The league matches players across the world](L328-matched-across-the-world.md) | open |  |
+| [L325. A database can't be named by two hosts, and no load is shed after an outage](L325-two-hosts-and-no-shedding.md) | fixed |  |
+| [L328. The league matches players across the world](L328-matched-across-the-world.md) | fixed |  |
 | [L440. A restore lost confirmed links for good](L440-a-restore-loses-links.md) | fixed | One more request for each link and paper |
 | [L441. A league's `start_by` could overflow its client](L441-start-by-overflows.md) | fixed | None known |
 | [L444. `--league-cert` with the league's own certificate left `join` waiting for ever](L444-the-leagues-own-certificate.md) | fixed | A certificate that is given itself is trusted whatever its names and dates |
@@ -310,11 +310,11 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L1027. Four of the league's checks could fail by chance](L1027-chances-in-the-leagues-checks.md) | fixed | None |
 | [L1028. A gap was taken to end before its copy had the database, so a hearing got too little time back](L1028-a-gap-ended-too-soon.md) | fixed | None |
 | [L1083. One link that could not be read kept the other from a restored league](L1083-a-bad-link-keeps-the-other-back.md) | fixed | On a stuck disk the links take 8 s to give up on, and not 4 |
-| [L1085. In an upgrade, an old copy can drop the mark of a place that is no win](L1085-an-old-copy-drops-a-mark.md) | open | None |
+| [L1085. In an upgrade, an old copy can drop the mark of a place that is no win](L1085-an-old-copy-drops-a-mark.md) | fixed | None |
 | [L1029. A balancer that heeds `/health` hid a failure of the database](L1029-a-balancer-hid-a-failed-database.md) | fixed | None |
 | [L1030. A clock that was behind for a moment had a race rated that might still be running](L1030-a-slow-clock-cut-hearings-short.md) | fixed, at the price of a delay that is open | That delay |
 | [L1031. After the clock was set back, whoever was in the queue had waited since 1970](L1031-a-clock-set-back-ended-all-patience.md) | fixed, unless the clock then steps forward again | None |
-| [L1032. An old copy ended a hearing just after the upgrade, by what it had read before](L1032-an-old-copy-ended-a-hearing-behind-the-upgrade.md) | fixed, unless the new copy is killed | None beyond L1025's |
+| [L1032. An old copy ended a hearing just after the upgrade, by what it had read before](L1032-an-old-copy-ended-a-hearing-behind-the-upgrade.md) | fixed | None beyond L1025's |
 | [L1033. A call that the disk had refused was not saved while the league hung](L1033-a-call-waited-for-a-league-that-hung.md) | fixed | A short-lived thread for each such paper |
 | [L1091. The first `/health` after PgBouncer has restarted is 503](L1091-one-503-after-pgbouncer-restarts.md) | open | None |
 

@@ -16,7 +16,9 @@ import sys
 import time
 import zlib
 from collections import Counter
+from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
+from functools import partial
 
 import psycopg2
 from aiohttp import web
@@ -127,6 +129,44 @@ class Player:
         receipt = self.copy.opened("receipt", json.loads(path.read_text()))
         assert receipt["paper"] == identity(json.loads((folder / f"{kind}.json").read_text()))
         return receipt
+
+
+@case
+async def friends_and_far(rig: Rig) -> None:
+    """A party waits for its last member, who is refused without --far. All then race twice, and report it."""
+    copy = await rig.copy(
+        "--seats", 6, "--fewest", 6, "--patience", 1, "--seconds", 5, "--rate", 1000, "--region", "eu"
+    )
+
+    async def join(name: str, *flags: str) -> tuple[int, str]:
+        words = f"join --league {copy.url} --league-key {copy.key} --headless --no-relay --races 2".split()
+        status, said = await rig.program(rig.binary, *words, "--data", name, "--name", name, *flags)
+        return status, said
+
+    async def total(series: str) -> float:
+        lines = (await copy.get("/metrics"))[1].splitlines()
+        return sum(float(it.split()[-1]) for it in lines if re.match(f"league_{series}", it))
+
+    async def are_six_waiting() -> bool:
+        return await total("waiting ") == 6
+
+    near, far = ("--delay", "eu=1", "--far"), ("--delay", "eu=111", "--friends", "hush=2")
+    for flags, why in [(far, "--far"), ((*near, "--friends", "hush=3"), "1 to 2 players")]:
+        status, said = await join("Bob", *flags)
+        assert status and why in said, said
+    players = [asyncio.create_task(join(f"Stranger{it}", *near)) for it in range(4)]
+    players.append(asyncio.create_task(join("Ann", *near, "--friends", "hush=2")))
+    # It would make a nearer sixth, but its own friend never comes.
+    alone = asyncio.create_task(join("Cy", *near, "--friends", "another=2"))
+    await until(are_six_waiting, "they never all wait", 120)
+    for status, said in await asyncio.wait_for(asyncio.gather(*players, join("Bob", *far, "--far")), 300):
+        assert status == 0 and said.count("has counted the result") == 2, said
+    assert not alone.done()
+    names = sorted(it["name"] for it in (await copy.get("/v1/leaderboard"))[1]["players"])
+    assert names == ["Ann", "Bob", *(f"Stranger{it}" for it in range(4))], names
+    assert await total('summaries_total{build="karts.*region="eu"') == 12
+    assert await total("race_lag_frames_sum") > 12
+    print(f"{await total('requests_total.*/result')} of 12 results took a request of their own")
 
 
 # Backups
@@ -587,7 +627,7 @@ async def late_paper(rig):
     race = Race((await copy.queue(rival, build=f"karts {version}"))["roster"], [ann.key, rival])
     folder = ann.data / f"league-{copy.key[:8]}" / race.id
     await until((folder / "over").exists, "its race is never called off")
-    # Time for the look that used to be the last.
+    # Long enough for the player to have looked for papers, and found none.
     await asyncio.sleep(2)
     (folder / "late").write_text(compact(race.start().finish([0, 1])))
     (folder / "late").rename(folder / "result.json")
@@ -637,18 +677,40 @@ async def power_cut_at_a_start(rig):
     await until(lambda: all(it.process.poll() for it in copies), "a copy neither serves nor ends")
 
 
+async def copy_on_old_tables(rig: Rig, pg: Postgres, version: int) -> Copy:
+    """It is not running."""
+    copy: Copy = await rig.copy("--database", pg.url())
+    copy.kill()
+    [(key,)] = pg.select("SELECT owner FROM league")
+    [(tables,)] = pg.select("SELECT string_agg(relname, ',') FROM pg_stat_user_tables WHERE relname !~ 'sqlx'")
+    pg.select(f"DROP TABLE {tables}; DROP FUNCTION hex, unhex; DELETE FROM _sqlx_migrations WHERE version > {version}")
+    for migration in sorted((ROOT / "crates/league/migrations").iterdir())[:version]:
+        pg.select(migration.read_text())
+    pg.select(f"INSERT INTO league VALUES (1, '{key}')")
+    return copy
+
+
+@case
+async def long_upgrade(rig: Rig) -> None:
+    """While the tables are rewritten nobody can hand in, so an older copy can't note that the league is up."""
+    pg = Postgres(rig)
+    copy = await copy_on_old_tables(rig, pg, 8)
+    with closing(psycopg2.connect(pg.url())) as filing:
+        filing.cursor().execute("SELECT * FROM races FOR UPDATE")
+        copy.spawn()
+        await until(lambda: pg.select("SELECT pid FROM pg_locks WHERE NOT granted"), "it does not wait")
+        filing.cursor().execute("SELECT * FROM players, papers, placings, handouts FOR UPDATE NOWAIT")
+        with suppress(psycopg2.errors.LockNotAvailable):
+            pg.select("SET lock_timeout = 100; UPDATE league SET up_at = 1")
+        assert pg.select("SELECT up_at FROM league") == [(0,)]
+    await until(lambda: is_healthy(copy), "it does not start")
+
+
 @case
 async def upgrade_beside_a_filing(rig):
     """A copy that brings the tables up to date does not deadlock with an older one, which locks races and then players."""
     pg = Postgres(rig)
-    copy = await rig.copy("--database", pg.url())
-    copy.kill()
-    added = dict(tickets="held_until origin only_via", races="lost folio", players="undone", placings="is_partial fate")
-    added |= dict(league="up_at up_since down_until")
-    for table, columns in added.items():
-        pg.select("; ".join(f"ALTER TABLE {table} DROP COLUMN IF EXISTS {it}" for it in columns.split()))
-    pg.select("DROP TABLE IF EXISTS handouts, names, books, lives")
-    pg.select("DELETE FROM _sqlx_migrations WHERE version > 1")
+    copy = await copy_on_old_tables(rig, pg, 1)
     with closing(psycopg2.connect(pg.url())) as filing:
         filing.cursor().execute("SELECT * FROM races FOR UPDATE")
         copy.spawn()
@@ -715,10 +777,12 @@ async def paused_matcher(rig):
     # On its Unix socket the server has no limit on a write that is not read.
     paused = await rig.copy("--rate", 100000, "--database", f"{pg.url()}?host={pg.data}")
     # A queue of players whose builds keep them waiting, each with eight races behind it and an address of ordinary length.
-    met = json.dumps(["0123abcd"] * 56, separators=(",", ":"))
-    pg.select(f"""INSERT INTO tickets SELECT lpad(to_hex(n), 64, '0'), '{"0" * 16}', 'Ann', '["' || n || '",{PROTOCOL}]', '{{}}',
-                  repeat('a', 150), 25, '{met}', 0, 9e15 FROM generate_series(1, {tickets}) AS n""")
+    pg.select(f"""INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires)
+                  SELECT unhex(lpad(to_hex(n), 64, '0')), '{"0" * 16}', 'Ann', '["' || n || '",{PROTOCOL}]', '{{}}',
+                  repeat('a', 150), 25, unhex('{"0123abcd" * 56}'), 0, 9e15 FROM generate_series(1, {tickets}) AS n""")
     holder = "SELECT state, wait_event FROM pg_stat_activity WHERE wait_event = 'ClientWrite'"
+    # A copy reads the queue only for a player of its own.
+    rig.cleanups.append(asyncio.create_task(paused.queue(Key(), patience=300, build="alone")).cancel)
     for tries in range(1, 201):
         await asyncio.sleep(0.05 + tries * 0.0137 % 0.2)
         paused.process.send_signal(signal.SIGSTOP)
@@ -735,6 +799,60 @@ async def paused_matcher(rig):
     )
     print("health of the other copy:", (await other.get("/health"))[0])
     assert all(calls)
+
+
+@case
+async def paused_caller(rig: Rig) -> None:
+    """A copy is paused as it makes a race. Another makes races meanwhile, and soon has that copy's players too."""
+    pg, stuck = Postgres(rig), keys(8)
+    paused, other = [await rig.copy("--rate", 100000, "--database", pg.url()) for _ in range(2)]
+    with closing(psycopg2.connect(pg.url())) as holder:
+        holder.cursor().execute("LOCK TABLE races IN SHARE MODE")
+        rig.cleanups.append(asyncio.create_task(paused.race(stuck)).cancel)
+        await until(lambda: pg.select("SELECT pid FROM pg_locks WHERE NOT granted"), "it makes no race")
+        paused.process.send_signal(signal.SIGSTOP)
+        # Its threads may run on for a moment, and make the race.
+        os.waitpid(paused.process.pid, os.WUNTRACED)
+    await asyncio.wait_for(asyncio.gather(other.race(keys(8)), other.race(stuck)), 60)
+
+
+@case
+async def held_rows(rig: Rig) -> None:
+    """Some players' rows and their race's are held, as by a copy that hangs. Nobody else is refused meanwhile."""
+    pg, stuck = Postgres(rig), keys(8)
+    copy = await rig.copy("--rate", 100000, "--database", pg.url())
+
+    async def finish(race: Race) -> bool:
+        return bool((await copy.hand_in(race, race.start().finish(ORDER))).get("state") == "finished")
+
+    async def pester(ask: Callable[[], Awaitable[object]]) -> None:
+        while True:
+            await asyncio.gather(ask(), asyncio.sleep(0.2))
+
+    assert await finish(await copy.race(stuck))
+    waiting = [await copy.race(stuck), await copy.race(keys(8))]
+    # It has waited longest, so it would be in every race.
+    pg.select(f"""INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires) VALUES
+        (unhex('{Key().hex}'), '{"0" * 16}', '', '{compact(["held", PROTOCOL])}', '{{}}', '', 25, '', 0, 9e15)""")
+    # No time-out frees these. So a batch that waited for one would fail as a whole, however fast this machine is.
+    with closing(psycopg2.connect(pg.url())) as holder:
+        holder.cursor().execute("UPDATE tickets SET expires = expires; UPDATE players SET wins = wins")
+        holder.cursor().execute(f"UPDATE races SET due = due WHERE id = '{waiting[1].id}'")
+        asks = [partial(finish, it) for it in waiting]
+        asks += [partial(copy.signed, key, "POST", "/v1/queue", entry(build="stuck")) for key in stuck[:4]]
+        asks += [partial(copy.signed, key, "DELETE", "/v1/queue") for key in stuck[4:]]
+        # A copy reads the table only for a player of its own who has waited.
+        asks.append(partial(copy.queue, Key(), patience=300, build="alone"))
+        blocked = f"SELECT query FROM pg_stat_activity WHERE {holder.info.backend_pid} = ANY (pg_blocking_pids(pid))"
+        pestering = [asyncio.create_task(pester(it)) for it in asks]
+        for _ in range(5):
+            await asyncio.sleep(0.5)
+            assert not pg.select(blocked), "a batch waits"
+            assert await finish(await asyncio.wait_for(copy.race(keys(8), build="held"), 60))
+        for it in pestering:
+            it.cancel()
+    assert await finish(waiting[0]) and await finish(waiting[1])
+    assert pg.select("SELECT sum(races), max(races) FROM players") == [(8 * 8, 2)]
 
 
 @case
@@ -784,6 +902,83 @@ async def switched_postgres(rig):
         # The new server lacks the old one's last notes. A request that is on its way as the copy finds that out is stale.
         # Two of its chores can find that.
         await finished(copy, 4, stales=2)
+
+
+async def promotion(rig: Rig, fault: str) -> None:
+    old, new = Postgres(rig), Postgres(rig)
+    new.run("pg_ctl", "-m", "immediate", "stop")
+    shutil.rmtree(new.data / "pg")
+    assert not new.run("pg_basebackup", "-d", old.url(), "-D", f"{new.data}/pg", "-R", "-c", "fast", "--no-sync")
+    new.start()
+    old.select("ALTER SYSTEM SET synchronous_standby_names = '*'")
+    old.select("SELECT pg_reload_conf()")
+    await until(lambda: old.select("SELECT sync_state FROM pg_stat_replication") == [("sync",)], "no standby")
+    both = f"postgres://postgres@127.0.0.1:{new.port},127.0.0.1:{old.port}/postgres"
+    copy = await rig.copy("--rate", 100000, "--database", both)
+    races = await asyncio.gather(*(copy.race(keys(8)) for _ in range(12)))
+    # A request that is on its way as the copy meets the new server is stale, once.
+    receipts = [asyncio.create_task(insist(copy, it, it.start().finish(ORDER), stales=1)) for it in races]
+    await asyncio.wait(receipts, return_when=asyncio.FIRST_COMPLETED)
+    is_noted = f"SELECT id FROM league WHERE down_until >= {int(time.time() * 1000)}"
+    if fault == "silent":
+        old.signal(signal.SIGSTOP)
+    else:
+        await asyncio.to_thread(old.run, "pg_ctl", "-m", fault, "stop")
+    try:
+        assert not await asyncio.to_thread(new.run, "pg_ctl", "promote")
+        began = time.time()
+        await asyncio.wait_for(asyncio.gather(finished(copy, 1, stales=1), *receipts), 90)
+        print(f"a whole race {time.time() - began:.1f} s after the promotion")
+        await until(lambda: new.select(is_noted), "it counts as no outage")
+    finally:
+        if fault == "silent":
+            old.signal(signal.SIGCONT)
+    # The old primary comes back, and would confirm whatever it is sent.
+    if fault != "silent":
+        await asyncio.to_thread(old.start)
+    old.select("ALTER SYSTEM RESET synchronous_standby_names")
+    old.select("SELECT pg_reload_conf()")
+    await asyncio.sleep(2)
+    for it in (copy, await rig.copy("--rate", 100000, "--database", both)):
+        await finished(it, 1)
+    assert new.select("SELECT count(*) FROM races WHERE state = 'finished'") == [(15,)], "a confirmed result is lost"
+    assert new.select("SELECT sum(races), max(races) FROM players") == [(15 * 8, 1)], "one counts twice"
+
+
+@case
+async def promotion_as_planned(rig: Rig) -> None:
+    """A copy finds the new primary among its hosts, loses no receipt, and never goes back to the old one."""
+    await promotion(rig, "fast")
+
+
+@case
+async def promotion_after_a_crash(rig: Rig) -> None:
+    """The same if the old primary crashes."""
+    await promotion(rig, "immediate")
+
+
+@case
+async def promotion_after_silence(rig: Rig) -> None:
+    """The same if it hangs."""
+    await promotion(rig, "silent")
+
+
+@case
+async def crowd_in_an_outage(rig: Rig) -> None:
+    """While its database is down, a copy turns a crowd away before it checks their signatures. Then it serves again."""
+    pg = Postgres(rig)
+    copy = await rig.copy("--rate", 100000, "--database", pg.url())
+    pg.run("pg_ctl", "-m", "immediate", "stop")
+
+    async def is_unchecked() -> bool:
+        for_another = copy.credentials(Key(), "POST", "/v1/queue", b"")
+        return (await copy.send("POST", "/v1/queue", b"{}", for_another))[0] == 503
+
+    assert not await is_unchecked()
+    crowd = asyncio.create_task(finished(copy, 30))
+    await until(is_unchecked, "it checks every signature", 60)
+    await asyncio.to_thread(pg.start)
+    await crowd
 
 
 @case
@@ -985,7 +1180,7 @@ async def together(binary, names):
     async def run(name):
         began = time.time()
         process = await asyncio.create_subprocess_exec(
-            sys.executable, "-B", __file__, binary, name, stdout=-1, stderr=-2
+            sys.executable, "-B", sys.argv[0], binary, name, stdout=-1, stderr=-2
         )
         said = (await process.communicate())[0].decode()
         print(

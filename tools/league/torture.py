@@ -14,15 +14,22 @@ import signal
 import sqlite3
 import sys
 import time
+import zlib
 from collections import Counter, defaultdict
 
 from rig import Line, Postgres, Race, Rig, entry, identity, keys
 
 FRESH = dict(rating=25.0, uncertainty=25 / 3, fine=0.0, suspicion=0.1, races=0, wins=0)
+CHANGED = ("rating", "uncertainty", "fine", "blame")
+
+
+def unpacked(column: bytes) -> str:
+    """The league packs all but the longest texts."""
+    return zlib.decompress(column).decode()
 
 
 def changes(forms, places):
-    """As docs/league.md and journal/ratings.md put it, for each seat: of the rating and of the uncertainty."""
+    """As docs/league-rules.md and journal/ratings.md put it, for each seat: of rating and uncertainty."""
     out, spread = [], lambda it: math.hypot(it["uncertainty"], 3.5)
     for me, place in zip(forms, places):
         rivals = [(it, its) for it, its in zip(forms, places) if it is not me and place and its]
@@ -257,15 +264,17 @@ class Trial:
         return rows
 
     def violations(self, select, board):
-        races = {it[0]: it[1:] for it in select("SELECT id, state, result, roster FROM races")}
+        races = {it[0]: (*it[1:3], unpacked(it[3])) for it in select("SELECT id, state, result, roster FROM races")}
         papers = set(select("SELECT race, slot FROM papers"))
         gists = [(race, json.loads(gist)) for race, gist in select("SELECT race, gist FROM papers")]
         records = {(race, gist["record"]["id"]) for race, gist in gists if "record" in gist}
         placings = {
-            it[:2]: it[2:]
-            for it in select("SELECT race, key, place, form, rating, uncertainty, fine, blame FROM placings")
+            (race, key): (it["change"]["place"], it["before"], *map(it["change"].get, CHANGED))
+            for race, seats in select("SELECT race, seats FROM placings")
+            for key, it in zip(json.loads(races[race][2])["keys"], json.loads(unpacked(seats)), strict=True)
         }
-        players = {it[0]: dict(zip(FRESH, it[1:])) for it in select(f"SELECT key, {', '.join(FRESH)} FROM players")}
+        stored = select(f"SELECT key, {', '.join(FRESH)} FROM players")
+        players = {it[0].hex(): dict(zip(FRESH, it[1:])) for it in stored}
         seated = Counter(
             it for *_, text in races.values() for it in zip(*map(json.loads(text).get, ("keys", "first_lives")))
         )
@@ -291,7 +300,7 @@ class Trial:
             rows = [placings[name, key.hex] for key in race.keys]
             if [it[0] for it in rows] != places:
                 yield f"{name}, {kind}, has the places {[it[0] for it in rows]}, not {places}"
-            forms = [json.loads(it[1]) for it in rows]
+            forms = [it[1] for it in rows]
             for key, row, form, due in zip(race.keys, rows, forms, changes(forms, places)):
                 # A void with no finisher raises nobody.
                 due = (min(due[0], 0), 0) if state == "void" else due

@@ -4,6 +4,8 @@
 mod constants;
 mod effects;
 mod game;
+#[cfg(feature = "league")]
+mod league;
 mod observers;
 mod party;
 mod register;
@@ -20,6 +22,8 @@ use bevy_ecs::prelude::*;
 
 pub use effects::Effect;
 pub use game::{PlayerInputs, Players, RollbackGame, RollbackInput, SessionEvent};
+#[cfg(feature = "league")]
+pub use league::{InLeague, LeagueEvent};
 pub use party::{InParty, PartyEvent};
 pub use register::RollbackApp;
 pub use scoreboard::Scoreboard;
@@ -46,6 +50,10 @@ impl<I: RollbackInput> Plugin for SkidlinePlugin<I> {
             .add_message::<PartyEvent>()
             .add_systems(RunFixedMainLoop, refresh)
             .add_systems(session::BeforeExit, session::hold_exit::<I>);
+        #[cfg(feature = "league")]
+        app.add_message::<LeagueEvent>()
+            .add_systems(RunFixedMainLoop, league::poll::<I>.after(session::refresh::<I>))
+            .add_systems(session::BeforeExit, league::hold_exit.after(session::hold_exit::<I>));
         app.world_mut().resource_mut::<MainScheduleOrder>().insert_after(Last, session::BeforeExit);
     }
 }

@@ -16,6 +16,12 @@
 #define skidline_check_determinism skidline_check_determinism_v3
 #define skidline_default_config skidline_default_config_v3
 #define skidline_find_desync skidline_find_desync_v3
+#define skidline_league_call skidline_league_call_v3
+#define skidline_league_open skidline_league_open_v3
+#define skidline_league_poll skidline_league_poll_v3
+#define skidline_league_queue skidline_league_queue_v3
+#define skidline_league_race skidline_league_race_v3
+#define skidline_league_seats skidline_league_seats_v3
 #define skidline_party_cup skidline_party_cup_v3
 #define skidline_party_host skidline_party_host_v3
 #define skidline_party_join skidline_party_join_v3
@@ -91,7 +97,7 @@ typedef enum {
   SKIDLINE_CODE_OTHER_BUILD,
   // Another process on this machine is racing in this seat, or has this key in a party. Nothing has been sent. Show the error.
   SKIDLINE_CODE_SEAT_TAKEN,
-  // The party can't do that just now, and is as it was: this player is not the host, there is no race, or too much is unsent.
+  // The party or league can't do that just now, and is as it was: this player is not the host, there is no race, or too much is unsent.
   SKIDLINE_CODE_NOT_NOW,
 } SkidlineCode;
 
@@ -139,6 +145,33 @@ typedef enum {
   // A quorum is in touch, but has certified nothing for 13 s or so. ABSENT follows for each seat that it waits for.
   SKIDLINE_EVENT_KIND_UNDECIDED,
 } SkidlineEventKind;
+
+typedef enum {
+  // There is no more news for now.
+  SKIDLINE_BULLETIN_KIND_NONE,
+  // The data folder is open, and there is no race to rejoin. If there is one, CALLED comes in its place.
+  SKIDLINE_BULLETIN_KIND_READY,
+  // The player is in the queue.
+  SKIDLINE_BULLETIN_KIND_WAITING,
+  // The library keeps trying, since this may pass.
+  SKIDLINE_BULLETIN_KIND_HELD_UP,
+  // The player has a race. Call skidline_league_call and skidline_league_race at once: the rivals wait for a few seconds.
+  SKIDLINE_BULLETIN_KIND_CALLED,
+  // Too few players came. Abandon the peer, and queue again.
+  SKIDLINE_BULLETIN_KIND_CALLED_OFF,
+  SKIDLINE_BULLETIN_KIND_LEFT_QUEUE,
+  // The league has counted a result, of this launch or an earlier one.
+  SKIDLINE_BULLETIN_KIND_COUNTED,
+  // The league has saved a record of abandonment, a proof of cheating, or a result that it does not count.
+  SKIDLINE_BULLETIN_KIND_SAVED,
+  SKIDLINE_BULLETIN_KIND_NOTE,
+  // Something has gone wrong, as with the disk, and the library carries on without it.
+  SKIDLINE_BULLETIN_KIND_WARNING,
+  // The player is not in the queue. If the league could not be opened, or a later launch has taken the seat, CLOSED follows.
+  SKIDLINE_BULLETIN_KIND_FAILED,
+  // The last news. After skidline_league_close, nothing is left to hand in.
+  SKIDLINE_BULLETIN_KIND_CLOSED,
+} SkidlineBulletinKind;
 
 typedef enum {
   // There is no more news for now.
@@ -320,10 +353,59 @@ typedef struct {
   bool missing[SKIDLINE_MAX_SEATS];
 } SkidlineHoldup;
 
-// A life as a roster has it: 16 hex digits, and a zero.
+// Which league a player is in, and how.
 typedef struct {
-  char hex[17];
-} SkidlineLife;
+  // The league's address, such as "https://league.example". It must have relays.
+  const char *url;
+  // Optional: the key that it must have, in hex. Build that into the game. Otherwise the key that it had at first is pinned.
+  const char *league_key;
+  // The folder for the player's key, and each race's call, result and receipt. It is made if need be.
+  const char *data_path;
+  // Optional: the game's `build`. Only players with the same one meet.
+  const char *build;
+  // Optional: the TLS certificate of the league and its relays, or their authority's, as PEM text, if the system does not trust it.
+  const char *certificate;
+  // Race through the relays alone, so that no rival learns the player's address.
+  bool hide_address;
+  // Leave trace.jsonl in each race's folder, for the commands `check` and `report`.
+  bool trace;
+} SkidlineLeagueOptions;
+
+// One player's dealings with one league. They run on threads of the library's, and no call waits for the league.
+// Never 0, and never reused. Any thread may use it, one at a time.
+typedef uint64_t SkidlineLeague;
+
+// A request for a race. All of it is optional.
+typedef struct {
+  // What others see the player as, in up to 40 bytes.
+  const char *name;
+  // One of the league's modes, if not its main one.
+  const char *mode;
+  // Where the player is, by the league's names. The library times the league's relays anyway.
+  const char *region;
+  // What the studio's accounts know the player by.
+  const char *token;
+  // To queue with friends: a secret word that all of them give.
+  const char *friends_code;
+  // How many they are, with this player.
+  uint8_t friends;
+  // The player agrees to rivals who are over 110 ms away, if there are no nearer ones.
+  bool goes_far;
+} SkidlineEntry;
+
+// News of a league.
+typedef struct {
+  SkidlineBulletinKind kind;
+  // For COUNTED and SAVED, the race's name.
+  char race[65];
+  // A sentence to show.
+  char text[512];
+} SkidlineBulletin;
+
+// A public key as a roster has it: 64 hex digits, and a zero.
+typedef struct {
+  char hex[65];
+} SkidlinePublicKey;
 
 // How a race is run. Every peer must use the same first four values.
 typedef struct {
@@ -346,6 +428,34 @@ typedef struct {
   // How sure of a frame this peer must be: one of the three `SKIDLINE_FINALITY` values.
   uint8_t finality;
 } SkidlineConfig;
+
+// With skidline_league_seats, all that a league's race is made from. Every seat has the same, but for `seat` and `is_rejoin`.
+typedef struct {
+  char race[65];
+  char mode[65];
+  // The season that it counts for.
+  char season[65];
+  // About how long it is to last.
+  uint32_t seconds;
+  uint8_t seats;
+  // This player's.
+  uint8_t seat;
+  // An earlier launch was in this race when it crashed.
+  bool is_rejoin;
+  // The default settings, with the input delay that the league has fitted to these seats, and a wait of 4 s for any that are late.
+  SkidlineConfig config;
+} SkidlineCall;
+
+// The player in a seat. Its name is a stranger's bytes.
+typedef struct {
+  SkidlinePublicKey key;
+  char name[65];
+} SkidlineEntrant;
+
+// A life as a roster has it: 16 hex digits, and a zero.
+typedef struct {
+  char hex[17];
+} SkidlineLife;
 
 // Carries datagrams between seats. It may lose, repeat, reorder and damage them, but should not
 // hold one back to send it again or to fill a packet. It need not say who sent one.
@@ -426,11 +536,6 @@ typedef struct {
   uint16_t settings_size;
   uint8_t settings[SKIDLINE_MAX_MESSAGE];
 } SkidlineOverview;
-
-// A public key as a roster has it: 64 hex digits, and a zero.
-typedef struct {
-  char hex[65];
-} SkidlinePublicKey;
 
 // A member, or the player in a seat. Its name and choice are a stranger's bytes.
 typedef struct {
@@ -670,6 +775,50 @@ SkidlineCode skidline_peer_holdup_v3(SkidlinePeer peer, SkidlineHoldup *out);
 //
 // That gives no result, and counts as quitting if the others raced on: say so first. It fails unless `left_ms` is 0.
 SkidlineCode skidline_peer_finish_unranked(SkidlinePeer peer);
+
+// Begins to open the data folder, and to hand in what is in it. If a crash has left a race unfinished, the player is CALLED to that.
+SkidlineCode skidline_league_open_v3(const SkidlineLeagueOptions *options,
+                                     SkidlineLeague *out);
+
+// Queues for one race, through any outage. It does nothing if the player is in the queue, or has a call that has yet to be
+// polled. So a game may queue as soon as it has opened, and still rejoin.
+SkidlineCode skidline_league_queue_v3(SkidlineLeague league,
+                                      const SkidlineEntry *entry);
+
+// If the league has just made a race, CALLED comes in place of LEFT_QUEUE.
+SkidlineCode skidline_league_leave_queue(SkidlineLeague league);
+
+// Gives the next piece of news. Call it until there is NONE, at each refresh of the display, in a race too.
+//
+// This and the league's other calls look at the race's peer, so make them on the thread that refreshes that.
+SkidlineCode skidline_league_poll_v3(SkidlineLeague league,
+                                     SkidlineBulletin *out);
+
+// Gives the key by which the league's pages know this player, from the first READY or CALLED on.
+SkidlineCode skidline_league_player(SkidlineLeague league, SkidlinePublicKey *out);
+
+// Gives the race of the last CALLED, until that has ended.
+SkidlineCode skidline_league_call_v3(SkidlineLeague league, SkidlineCall *out);
+
+// Says who has each seat of that race. `seats` gets at most `room`, and `count` how many there are.
+SkidlineCode skidline_league_seats_v3(SkidlineLeague league,
+                                      SkidlineEntrant *seats,
+                                      size_t room,
+                                      size_t *count);
+
+// Joins or rejoins that race, through any router. Refresh straight away. Its result is handed in with no further call.
+//
+// `config` is optional, and the call's by default. After ALREADY_OVER, queue again.
+SkidlineCode skidline_league_race_v3(SkidlineLeague league,
+                                     const SkidlineGame *game,
+                                     const SkidlineConfig *config,
+                                     SkidlinePeer *out);
+
+// Leaves the queue. CLOSED comes once all that is on the disk is handed in, and so not while the league is down.
+SkidlineCode skidline_league_close(SkidlineLeague league);
+
+// Frees it at once. A race goes on. What the league has not confirmed is on the disk, and goes the next time.
+SkidlineCode skidline_league_free(SkidlineLeague league);
 
 // Says how many peers that have been freed are still needed by their races. Don't exit until there are none, or their votes are lost.
 SkidlineCode skidline_leavers(size_t *count);

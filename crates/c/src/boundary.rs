@@ -30,7 +30,7 @@ pub enum Code {
     OtherBuild,
     /// Another process on this machine is racing in this seat, or has this key in a party. Nothing has been sent. Show the error.
     SeatTaken,
-    /// The party can't do that just now, and is as it was: this player is not the host, there is no race, or too much is unsent.
+    /// The party or league can't do that just now, and is as it was: this player is not the host, there is no race, or too much is unsent.
     NotNow,
 }
 

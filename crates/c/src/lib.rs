@@ -17,6 +17,7 @@ mod event;
 mod game;
 mod handles;
 mod holdup;
+mod league;
 mod leavers;
 mod lives;
 mod outdated;

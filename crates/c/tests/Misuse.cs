@@ -386,6 +386,18 @@ static class Misuse
     static string Mistake(params byte[] ranking) => Throws<SkidlineException>(
         () => Race.CheckDeterminism(new Counter { Ranking = ranking }, 9, (frame, seat) => 0)).Message;
 
+    static void ALeagueMayBeDisposedOfTwiceAndIsThenGone()
+    {
+        var league = new League(new LeagueOptions { Url = "http://127.0.0.1:1", LeagueKey = Race.CreateKey("league.key"), DataPath = "member" });
+        Bulletin news;
+        while (!league.Poll(out news)) Thread.Sleep(5);
+        Expect(news.Kind == BulletinKind.Ready && league.Player().Length == 64);
+        Expect(Throws<SkidlineException>(() => league.Call()).Code == Code.NotNow);
+        league.Dispose();
+        league.Dispose();
+        Expect(Throws<SkidlineException>(() => league.Poll(out news)).Code == Code.BadHandle);
+    }
+
     static void Main()
     {
         byte calls = 0;
@@ -458,6 +470,7 @@ static class Misuse
         AClosedPartyRacesOverItsOwnTransportEvenOnceItIsDisposedOf(members);
         APartyIsBusyWhileItIsDisposedOf(members);
         WhatAPartysTransportThrowsComesBackOnce(members);
+        ALeagueMayBeDisposedOfTwiceAndIsThenGone();
 
         var conviction = Race.VerifyProof("proof.json", "field.json");
         Expect(conviction.HasCheated(2) && !conviction.HasCheated(1));

@@ -4,11 +4,12 @@ const HEADER: &str = include_str!("../include/skidline.h");
 const BINDING: &str = concat!(
     include_str!("../csharp/Skidline/Types.cs"),
     include_str!("../csharp/Skidline/PartyTypes.cs"),
+    include_str!("../csharp/Skidline/LeagueTypes.cs"),
     include_str!("../csharp/Skidline/Native.cs")
 );
 
 /// How the names of the functions that take a struct end, and the hash of those structs. They change only together.
-const LAYOUT: (&str, &str) = ("_v3", "3b97e13e15dd80d7");
+const LAYOUT: (&str, &str) = ("_v3", "1d65db31ffd4df85");
 
 fn words(code: &str) -> impl Iterator<Item = &str> {
     code.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|word| !word.is_empty())
@@ -68,7 +69,13 @@ fn no_struct_changes_unless_the_functions_that_take_one_are_renamed() {
 
     for function in code.split("SkidlineCode skidline_").skip(1) {
         let (name, parameters) = function.split_once('(').unwrap();
-        let plain = ["SkidlinePeer", "SkidlineParty", "SkidlineLife", "SkidlinePublicKey"];
+        let plain = [
+            "SkidlinePeer",
+            "SkidlineParty",
+            "SkidlineLeague",
+            "SkidlineLife",
+            "SkidlinePublicKey",
+        ];
         let takes_one =
             words(parameters).any(|it| it.starts_with("Skidline") && !plain.contains(&it));
         assert_eq!(name.ends_with(LAYOUT.0), takes_one, "{name}");

@@ -1,4 +1,4 @@
-//! The guide's last steps: a league with the page's settings, and its players as processes.
+//! The released tutorial's players as processes, and the `BlockingClient` that they are made of.
 
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -13,9 +13,7 @@ use tokio::runtime::Runtime;
 
 /// It serves until the runtime is dropped.
 fn league(folder: &Path) -> (Runtime, String, PublicKey) {
-    let page = include_str!("../../../docs/guide.md");
-    let flags = page.lines().find_map(|line| line.split_once("-p skidline-league -- ")).unwrap().1;
-    let mut settings = Settings::parse_from(["league"].into_iter().chain(flags.split(' ')));
+    let mut settings = Settings::parse_from("league --seats 3 --seconds 4".split(' '));
     (settings.data, settings.database) = (folder.join("league"), None);
     let runtime = Runtime::new().unwrap();
     let league = runtime.block_on(League::open(settings)).unwrap();

@@ -1,4 +1,4 @@
-//! The short way through a league, for a game with no async runtime. `docs/guide.md` walks it.
+//! The short way through a league, for a game with no async runtime.
 
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
@@ -9,12 +9,15 @@ use skidline_net::{
     DataFolder, JoinError, Player, RosterFile, Threads, Udp, fresh_life, unless_stuck,
 };
 use skidline_sync::{
-    Config, Finality, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup, SetupError,
+    Config, Finality, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup, Summary,
 };
 use tokio::runtime::{Builder, Runtime};
 
 use crate::saved::save_call_among_others;
-use crate::{Client, Entrant, Entry, Error, Leaderboard, Pause, Receipt, Signed, http_client};
+use crate::{
+    Board, Call, Client, Entrant, Entry, Error, Leaderboard, Pause, Receipt, Relay, Seeker, Signed,
+    Step, http_client,
+};
 
 /// How long handing in goes on trying a league that is down.
 const HANDING_IN: Duration = Duration::from_secs(60);
@@ -34,10 +37,16 @@ pub struct BlockingClient {
 pub struct Called {
     /// With each address that is an `IP:PORT`. Save it, and [`Player::join`] can rejoin after a crash.
     pub roster: RosterFile,
+    /// Its mode, and the season that it counts for.
+    pub board: Board,
     /// About how long the race is to last.
     pub seconds: u32,
     /// In seat order.
     pub entrants: Vec<Entrant>,
+    /// As in [`Call`]. To use it, put it in every seat's [`Config`], and keep it for a rejoin.
+    pub input_delay: Option<u8>,
+    /// For a transport that can use TURN.
+    pub relays: Vec<Relay>,
     /// A race that is still in its lobby by then will never start, or has removed this seat. If your rejoin window is
     /// longer than the default, wait that much longer.
     pub called_off_at: Instant,
@@ -55,7 +64,7 @@ impl BlockingClient {
         Ok(BlockingClient { runtime, client, key, calls: Mutex::default() })
     }
 
-    /// Waits for a race, through any outage of the league. It fills in the entry's life and protocol.
+    /// Waits for a race, through any outage of the league. It fills in the entry's life and protocol, and its delays to the league's relays.
     ///
     /// `gives_up` is asked every few seconds. Then this leaves the queue and gives `None`, unless a race
     /// has been made meanwhile.
@@ -65,15 +74,11 @@ impl BlockingClient {
         mut gives_up: impl FnMut() -> bool,
     ) -> Result<Option<Called>, Error> {
         let BlockingClient { runtime, client, key, .. } = self;
-        let mut entry = Entry { life: fresh_life(), protocol: PROTOCOL_VERSION, ..entry };
-        let mut pause = Pause::default();
-        let signed = loop {
-            match runtime.block_on(client.queue(key, &entry)) {
-                Ok(Some(signed)) => break signed,
-                Ok(None) => pause = Pause::default(),
-                Err(error) if error.is("missed") => entry.life = fresh_life(),
-                Err(error) if error.is_passing() => runtime.block_on(pause.take()),
-                Err(error) => return Err(error),
+        let entry = Entry { life: fresh_life(), protocol: PROTOCOL_VERSION, ..entry };
+        let mut seeker = Seeker::new(client, key, entry);
+        let (signed, life) = loop {
+            if let Step::Called(signed, life) = runtime.block_on(seeker.step())? {
+                break (signed, life);
             }
             // An entry that can't be withdrawn soon lapses.
             if gives_up() && !runtime.block_on(client.leave(key)).is_err_and(|it| it.is("called")) {
@@ -85,13 +90,22 @@ impl BlockingClient {
         let (roster, called_off_at) = client.by_own_clock(&call)?;
         let addresses = call.entrants.iter().map(|it| it.address.parse().ok()).collect();
         Ok(Some(Called {
-            setup: Setup::new(roster.clone(), key.clone(), entry.life),
+            setup: Setup::new(roster.clone(), key.clone(), life),
             roster: RosterFile { roster, addresses },
+            board: call.board,
             seconds: call.seconds,
             entrants: call.entrants,
+            input_delay: call.input_delay,
+            relays: call.relays,
             called_off_at,
             call: signed,
         }))
+    }
+
+    /// Tells the league how `race` went, by [`Player::summary`], for its operator's metrics. It does not block: that goes
+    /// with the next [`hand_in`](BlockingClient::hand_in) or [`queue`](BlockingClient::queue), and can fail neither.
+    pub fn report(&self, race: &str, summary: Summary) {
+        self.client.report(race, summary);
     }
 
     /// As [`Client::hand_in_saved`], but it tries for a minute, and sees its last try out: a long paper
@@ -110,12 +124,21 @@ impl BlockingClient {
                 Err(error) if error.is_passing() && began.elapsed() < HANDING_IN => {
                     self.runtime.block_on(pause.take());
                 }
+                Ok(receipt) if self.client.pouch.has_report() => {
+                    let _it_is_kept = self.runtime.block_on(self.client.run_errands(&self.key));
+                    return Ok(receipt);
+                }
                 answer => return answer,
             }
         }
     }
 
-    /// Its first page.
+    /// The first page of the leaderboard of any mode and season, such as a race's [`Called::board`].
+    pub fn leaderboard_of(&self, board: &Board) -> Result<Leaderboard, Error> {
+        self.runtime.block_on(self.client.get(&format!("/v1/leaderboard{}", board.query())))
+    }
+
+    /// The same for the main mode, in the present season.
     pub fn leaderboard(&self) -> Result<Leaderboard, Error> {
         self.runtime.block_on(self.client.get("/v1/leaderboard"))
     }
@@ -128,7 +151,7 @@ impl BlockingClient {
 impl Called {
     /// Joins the race over plain UDP. `socket` is the one whose address was in the entry.
     ///
-    /// It refuses [`Finality::Eager`], since no ranked race may replace more shown frames than its rollback allows.
+    /// It refuses what [`Call::admit`] does.
     pub fn start<G: Game>(
         self,
         game: G,
@@ -136,9 +159,7 @@ impl Called {
         socket: UdpSocket,
         data: DataFolder,
     ) -> Result<Player<G>, JoinError> {
-        if config.finality == Finality::Eager {
-            return Err(SetupError::Config("a league's race can't have eager finality").into());
-        }
+        Call::admit(&config)?;
         let udp = Udp::new(socket, self.roster.routes(&BTreeMap::new()))?;
         self.save_call(&data);
         Player::start(game, self.into_setup(config), udp, data, Threads::Two)

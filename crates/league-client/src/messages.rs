@@ -1,10 +1,11 @@
 //! What a player sends, and what comes back.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use skidline_sync::{Bytes, Life, PublicKey, Roster};
+use skidline_sync::{Bytes, Config, Finality, Life, PublicKey, Roster, SetupError};
 use utoipa::ToSchema;
 
 use crate::Sealed;
@@ -20,7 +21,66 @@ pub struct About {
     /// The version of the protocol that it calls races for. A league that does not say can verify only version 3.
     #[serde(default)]
     pub protocol: Option<u32>,
+    /// Time each, and give the delays in your entry.
+    #[serde(default)]
+    pub relays: Vec<Site>,
+    /// What a player may queue for, the main one first.
+    #[serde(default)]
+    pub modes: Vec<Mode>,
+    /// Those that have begun, the present one first.
+    #[serde(default)]
+    pub seasons: Vec<String>,
 }
+
+/// A kind of race, with a queue and ratings of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Mode {
+    pub name: String,
+    /// The players in a full race.
+    pub seats: u8,
+    /// The fewest, once someone has waited long.
+    pub fewest: u8,
+    /// About how long a race lasts.
+    pub seconds: u32,
+}
+
+/// One mode in one season. Each has its own ratings and leaderboard.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Board {
+    pub mode: String,
+    pub season: String,
+}
+
+impl Board {
+    /// What to put after the path of a leaderboard or a player, for this board.
+    pub fn query(&self) -> String {
+        format!("?mode={}&season={}", self.mode, self.season)
+    }
+}
+
+/// That of a league which names no modes and no seasons.
+impl Default for Board {
+    fn default() -> Board {
+        Board { mode: "main".into(), season: "1".into() }
+    }
+}
+
+/// One of the league's TURN relays.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Site {
+    /// Its name among an entry's `delays`.
+    pub name: String,
+    /// As a browser takes it, such as `turn:HOST:PORT`.
+    pub url: String,
+}
+
+/// The `only_via` of a player who races over ICE, through the relays of its call. It meets only others who do.
+pub const ICE: &str = "ice";
+/// No two players of a race are further apart than this, one way, unless both have said `goes_far`.
+pub const FURTHEST_MS: u16 = 110;
+/// The most `delays` in an entry.
+pub const MOST_DELAYS: usize = 16;
 
 /// A request for a race.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -34,12 +94,26 @@ pub struct Entry {
     pub build: String,
     /// It must be the league's.
     pub protocol: u32,
+    /// One of the league's modes, or none for its main one.
+    #[serde(default)]
+    pub mode: Option<String>,
     /// Where the player is, for one who has measured nothing.
     #[serde(default)]
     pub region: Option<String>,
-    /// Milliseconds, one way, to each of up to 16 regions.
+    /// Milliseconds, one way, to each of up to 16 of the league's relays, or regions of the studio's.
     #[serde(default)]
     pub delays: BTreeMap<String, u16>,
+    /// The player agrees to rivals who are over 110 ms away, if there are no nearer ones.
+    // It finds a race for a player whom nobody is near; the wait saved was not measured. It is off since every seat of such
+    // a race can have 16 frames of lag, where a near race has 6. Turn it on if the player asks. See `journal/near-races.md`.
+    #[serde(default)]
+    pub goes_far: bool,
+    /// The player's last race, if it has no result of that. Once too many say so for it to be running, they need not wait for its likely end.
+    #[serde(default)]
+    pub gave_up: Option<String>,
+    /// The friends that the player races with, or not at all.
+    #[serde(default)]
+    pub party: Option<Party>,
     /// How rivals reach the player, in any form that the game likes. Only they are told it.
     pub address: String,
     /// If there is only one way to reach the player, such as the relay that it hides behind, a name for that of up to 200 bytes.
@@ -49,6 +123,23 @@ pub struct Entry {
     /// Handed on to the studio's accounts, and not kept.
     #[serde(default)]
     pub token: Option<String>,
+}
+
+impl Entry {
+    /// The relay or region that the player is nearest to.
+    pub fn home(&self) -> Option<&str> {
+        let nearest = self.delays.iter().min_by_key(|it| it.1).map(|it| it.0.as_str());
+        nearest.or(self.region.as_deref())
+    }
+}
+
+/// Players who queue together. They are rated as any others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Party {
+    /// Any text that all of them give, and that no stranger would guess. Up to 100 bytes.
+    pub code: String,
+    /// How many they are. It is at most a race's seats less its quorum, so that they can't deny it a result.
+    pub size: usize,
 }
 
 /// The answer while there is no race yet. Ask again at once, or the entry lapses.
@@ -63,10 +154,49 @@ pub struct Call {
     /// As in `roster.json`, with `first_lives`, `start_by`, `build` and `protocol`.
     #[schema(value_type = Object)]
     pub roster: Roster,
+    /// The mode to race in, and the season that the race counts for, however late its result comes.
+    #[serde(flatten)]
+    pub board: Board,
     /// About how long the race is to last.
     pub seconds: u32,
     /// In seat order.
     pub entrants: Vec<Entrant>,
+    /// In frames, for a game with the default `Config`. None unless each pair has timed a relay in common.
+    #[serde(default)]
+    pub input_delay: Option<u8>,
+    /// Each address of up to two relays, the nearest first.
+    #[serde(default)]
+    pub relays: Vec<Relay>,
+    /// Where seats that race over ICE are introduced, if not at the league's own address.
+    #[serde(default)]
+    pub introducer: Option<String>,
+}
+
+/// A TURN relay, with a login that expires some minutes after the race.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Relay {
+    pub url: String,
+    pub username: String,
+    pub password: String,
+}
+
+impl Call {
+    /// What a player who never comes costs the rest.
+    pub const LOBBY_WAIT: Duration = Duration::from_secs(4);
+
+    /// The default settings, with that wait and this input delay.
+    pub fn config(&self) -> Config {
+        let input_delay = self.input_delay.unwrap_or(Config::default().input_delay);
+        Config { input_delay, lobby_wait: Call::LOBBY_WAIT, ..Config::default() }
+    }
+
+    /// Refuses [`Finality::Eager`], since no ranked race may replace more shown frames than its rollback allows.
+    pub fn admit(config: &Config) -> Result<(), SetupError> {
+        match config.finality {
+            Finality::Eager => Err(SetupError::Config("a league's race can't have eager finality")),
+            Finality::Strict | Finality::Trusting => Ok(()),
+        }
+    }
 }
 
 impl Sealed for Call {

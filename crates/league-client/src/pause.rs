@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::platform::sleep;
+
 /// Ever longer and partly random, so that a league that comes back is not met by everyone at once.
 #[derive(Default)]
 pub struct Pause(u32);
@@ -10,6 +12,6 @@ impl Pause {
     pub async fn take(&mut self) {
         let longest_ms = 250 << self.0;
         self.0 = (self.0 + 1).min(5);
-        tokio::time::sleep(Duration::from_millis(fastrand::u64(longest_ms / 2..longest_ms))).await;
+        sleep(Duration::from_millis(fastrand::u64(longest_ms / 2..longest_ms))).await;
     }
 }

@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 use skidline_sync::{Bytes, PublicKey, Roster};
 use utoipa::ToSchema;
 
-use crate::{Link, RaceState, paper_id, proof_id};
+use crate::{Board, Link, RaceState, paper_id, proof_id};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Standing {
-    /// From 1. None until a race counts.
+    /// From 1. None until a race counts. On a player's page, one beyond 2,000 may lag by some minutes, or be missing just after a copy's start.
     pub rank: Option<i64>,
     #[schema(value_type = String)]
     pub key: PublicKey,
@@ -66,6 +66,8 @@ pub struct PlayerPage {
 pub struct RacePage {
     #[schema(value_type = Object)]
     pub roster: Roster,
+    #[serde(flatten)]
+    pub board: Board,
     /// In seat order.
     pub names: Vec<String>,
     pub state: RaceState,
@@ -109,6 +111,18 @@ impl PaperKind {
             PaperKind::Result => "result",
             PaperKind::Abandonment => "abandonment",
             PaperKind::Proof => "proof",
+        }
+    }
+
+    /// What to tell a player whose paper has a receipt with this `state`.
+    pub fn news(self, state: RaceState) -> &'static str {
+        match (self, state) {
+            (PaperKind::Proof, _) => "The league has your proof that a rival cheated.",
+            (_, RaceState::Finished | RaceState::Void) => "The league has counted the result.",
+            (_, RaceState::Conflict) => {
+                "The league has two results of this race, and has undone it."
+            }
+            _ => "The league has your record of the race, which has no result so far.",
         }
     }
 

@@ -3,21 +3,35 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use skidline_sync::SecretKey;
+use skidline_sync::{Bytes, SecretKey};
 
+use crate::platform::Instant;
+use crate::pouch::Heard;
 use crate::{Client, Error, Folio, MOST_RECEIPTS, Reached, Receipt, Signed};
 
-/// How often a player who is online should [`check`](Receipts::check).
+/// How often a player who is online, in a race or not, should [`check`](Receipts::check).
 pub const CHECK_EVERY: Duration = Duration::from_secs(30);
+/// The oldest that [`Client::recent_folios`] can be: a copy keeps them for a second, and a proxy for one that it may round up.
+pub const RECENT: Duration = Duration::from_secs(3);
+const FIRST_RETRY: Duration = Duration::from_secs(3);
 
 /// One player's receipts, each under a name of the caller's for its paper.
 pub struct Receipts<K> {
     kept: BTreeMap<K, Kept>,
     /// Those that a check was about to ask about when it failed. The next goes on from there, so it gets by on any allowance.
     in_doubt: Vec<K>,
+    /// How many it has ever kept.
+    count: u64,
+    check_at: Instant,
+    /// How soon a check that fails is made again. It grows, or an outage would bring ten times the checks.
+    retry: Duration,
+    /// Whether the league's last answer left none in doubt.
+    have_held: bool,
 }
 
 struct Kept {
+    /// How many were kept before it.
+    number: u64,
     signed: Signed,
     race: String,
     folio: Option<Folio>,
@@ -34,7 +48,8 @@ pub struct Doubted<K> {
 
 impl<K> Default for Receipts<K> {
     fn default() -> Self {
-        Receipts { kept: BTreeMap::new(), in_doubt: Vec::new() }
+        let (kept, in_doubt, count, have_held) = Default::default();
+        Receipts { kept, in_doubt, count, check_at: Instant::now(), retry: FIRST_RETRY, have_held }
     }
 }
 
@@ -43,8 +58,71 @@ impl<K: Ord + Clone> Receipts<K> {
     pub fn keep(&mut self, paper: K, receipt: Signed) {
         if let Ok(Receipt { race, folio, .. }) = serde_json::from_str(&receipt.text) {
             self.in_doubt.retain(|it| *it != paper);
-            self.kept.insert(paper, Kept { signed: receipt, race, folio, cover: None });
+            self.kept.insert(
+                paper,
+                Kept { number: self.count, signed: receipt, race, folio, cover: None },
+            );
+            self.count += 1;
         }
+    }
+
+    /// Call it often. It has each request for a race ask about these receipts, and [checks](Receipts::check) them itself only
+    /// if that leaves one in doubt, or it is [due](Receipts::due). It also sends a report that has waited for long enough.
+    pub async fn check_if_due(
+        &mut self,
+        client: &Client,
+        key: &SecretKey,
+    ) -> Result<Vec<Doubted<K>>, Error> {
+        if client.pouch.is_report_due() {
+            let _it_is_kept = client.run_errands(key).await;
+        }
+        if let Some(Heard { reached, receipts, at }) = client.pouch.take_heard() {
+            let mut asked = self.kept.values_mut().filter(|it| it.number < receipts);
+            self.have_held = asked.all(|it| it.holds_by(&reached));
+            self.check_at = if self.have_held { at + CHECK_EVERY } else { at };
+        }
+        let mut doubted = Ok(Vec::new());
+        if Instant::now() >= self.check_at {
+            let checked = self.check_cheaply(client, key).await;
+            let (wait, retry) = match checked {
+                // There may be more. The pause leaves most of what a player may send for its queueing.
+                Ok((ref doubted, _)) if doubted.len() == MOST_RECEIPTS => {
+                    (FIRST_RETRY, FIRST_RETRY)
+                }
+                Ok((_, age)) => (CHECK_EVERY - age, FIRST_RETRY),
+                Err(_) => (self.retry, CHECK_EVERY.min(2 * self.retry)),
+            };
+            (self.check_at, self.retry) = (Instant::now() + wait, retry);
+            doubted = checked.map(|it| it.0);
+        }
+        client.pouch.ask_about(books(self.kept.values()), self.count, self.check_at);
+        doubted
+    }
+
+    /// With how old the answer may be. An old one only ever says that all is well, since it may be from before a receipt.
+    async fn check_cheaply(
+        &mut self,
+        client: &Client,
+        key: &SecretKey,
+    ) -> Result<(Vec<Doubted<K>>, Duration), Error> {
+        let books = books(self.kept.values());
+        if self.have_held && (1..=MOST_RECEIPTS).contains(&books.len()) {
+            match client.recent_folios(&books).await {
+                Ok(reached) if self.kept.values_mut().all(|it| it.holds_by(&reached)) => {
+                    return Ok((Vec::new(), RECENT));
+                }
+                Err(error) if error.is_passing() => return Err(error),
+                _ => self.have_held = false,
+            }
+        }
+        let doubted = self.check(client, key).await?;
+        self.have_held = doubted.is_empty();
+        Ok((doubted, Duration::ZERO))
+    }
+
+    /// When they are to be checked, if no request for a race comes first.
+    pub fn due(&self) -> Instant {
+        self.check_at
     }
 
     /// Gives up to [`MOST_RECEIPTS`] papers to hand in again, and forgets their receipts. If it gives that many, there may
@@ -89,22 +167,29 @@ impl<K: Ord + Clone> Receipts<K> {
 
     /// Those of `papers` whose cover, or else whose folio, the league's database has not reached.
     async fn ask_about(&mut self, mut papers: Vec<K>, client: &Client) -> Result<Vec<K>, Error> {
-        let asked = |it: &Kept| it.cover.or(it.folio);
-        let books =
-            BTreeSet::from_iter(papers.iter().filter_map(|it| Some(asked(&self.kept[it])?.book)));
-        for books in Vec::from_iter(books).chunks(MOST_RECEIPTS) {
-            let Reached { folios, cover } = client.folios(books).await?;
-            // At once, so that a check which is cut short leaves less for the next.
-            papers.retain(|paper| {
-                let Some(kept) = self.kept.get_mut(paper) else { return false };
-                let holds = |it: Folio| {
-                    folios.iter().any(|last| last.book == it.book && last.number >= it.number)
-                };
-                let is_held = asked(kept).is_some_and(holds);
-                kept.cover = cover.filter(|_| is_held).or(kept.cover);
-                !is_held
-            });
+        for books in books(papers.iter().map(|it| &self.kept[it])).chunks(MOST_RECEIPTS) {
+            let reached = client.folios(books).await?;
+            papers.retain(|it| self.kept.get_mut(it).is_some_and(|it| !it.holds_by(&reached)));
         }
         Ok(papers)
     }
+}
+
+impl Kept {
+    fn asked(&self) -> Option<Folio> {
+        self.cover.or(self.folio)
+    }
+
+    /// Whether a database that has come so far has its paper. If so, it takes any cover.
+    fn holds_by(&mut self, Reached { folios, cover }: &Reached) -> bool {
+        let is_reached =
+            |it: Folio| folios.iter().any(|last| last.book == it.book && last.number >= it.number);
+        let holds = self.asked().is_some_and(is_reached);
+        self.cover = cover.filter(|_| holds).or(self.cover);
+        holds
+    }
+}
+
+fn books<'a>(receipts: impl Iterator<Item = &'a Kept>) -> Vec<Bytes<8>> {
+    Vec::from_iter(BTreeSet::from_iter(receipts.filter_map(|it| Some(it.asked()?.book))))
 }

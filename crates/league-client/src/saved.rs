@@ -12,9 +12,9 @@ use std::{fs, io};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use skidline_net::{DataFolder, RaceFile, if_there, unless_stuck, write_durably};
-use skidline_sync::{Bytes, PublicKey};
+use skidline_sync::{Bytes, PublicKey, SecretKey};
 
-use crate::{Error, Link, LinkKind, PaperKind, Receipt, Signed};
+use crate::{Client, Error, Link, LinkKind, PaperKind, Receipt, Signed};
 
 const DISK_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -22,8 +22,8 @@ const DISK_PATIENCE: Duration = Duration::from_secs(4);
 pub struct Paper {
     path: PathBuf,
     id: Bytes<32>,
-    pub(crate) kind: PaperKind,
-    pub(crate) file: Vec<u8>,
+    kind: PaperKind,
+    file: Vec<u8>,
 }
 
 impl Paper {
@@ -133,8 +133,89 @@ impl Paper {
     }
 }
 
+impl Client {
+    /// Hands in the race's result, or else its records of abandonment, and then each proof of cheating. They are those in
+    /// `data`, and those that this process could not save there. It saves the signed receipt beside each, and gives the
+    /// first. `None` if there is no paper. One that fails keeps no other back. Then it offers the saved links again.
+    pub async fn hand_in_saved(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        data: &DataFolder,
+    ) -> Result<Option<Receipt>, Error> {
+        let mut answers = Vec::new();
+        for paper in Paper::unsaved(data, race) {
+            // That disk is unlikely to take a receipt, or to need one.
+            answers.push(self.send_paper(key, race, data, &paper).await.map(|it| it.0));
+        }
+        for paper in papers_of_race(data, race) {
+            answers.push(async { self.hand_in_paper(key, race, data, &paper?).await }.await);
+        }
+        if answers.is_empty() || answers.iter().any(Result::is_ok) {
+            let _no_paper_fails_for_a_link = self.offer_saved_links(key, race, data).await;
+        }
+        Ok(answers.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().next())
+    }
+
+    /// Hands in one paper of a race whose call is in `data`, and saves the signed receipt beside it.
+    pub async fn hand_in_paper(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        data: &DataFolder,
+        paper: &Paper,
+    ) -> Result<Receipt, Error> {
+        let (receipt, signed) = self.send_paper(key, race, data, paper).await?;
+        let is_partial = paper.path().extension().is_some_and(|it| it == "partial");
+        match paper.save_receipt(&signed) {
+            // A disk that did not take the paper is not expected to take its receipt.
+            Err(error) if !is_partial => Err(error),
+            _ => Ok(receipt),
+        }
+    }
+
+    /// The same, but it does not save the receipt, and gives it as [`hand_in`](Client::hand_in) does.
+    pub async fn send_paper(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        data: &DataFolder,
+        paper: &Paper,
+    ) -> Result<(Receipt, Signed), Error> {
+        // Beside it, so that the paper does not wait for the disk, nor the call for a league that hangs.
+        let saving = begin_to_save_call(data, race);
+        let answer = self
+            .hand_in_called(key, race, paper.kind, &paper.file, || saved_call(data, race))
+            .await;
+        let _has_ended = saving.map(JoinHandle::join);
+        let _tried_again_with_the_next = save_call_again(data, race);
+        answer
+    }
+
+    /// Offers the links that are [saved](save_link) in `data` again, in case the league has lost them, or their race.
+    pub async fn offer_saved_links(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        data: &DataFolder,
+    ) -> Result<(), Error> {
+        let mut outcome = Ok(());
+        for link in saved_links(data) {
+            outcome = outcome.and(
+                self.recalling(
+                    key,
+                    || saved_call(data, race),
+                    || self.offer_link(key, race, &link),
+                )
+                .await,
+            );
+        }
+        outcome
+    }
+}
+
 /// The saved papers of this race, in a folder that may have been used again since.
-pub(crate) fn papers_of_race(data: &DataFolder, race: &str) -> Vec<Result<Paper, Error>> {
+fn papers_of_race(data: &DataFolder, race: &str) -> Vec<Result<Paper, Error>> {
     let home = match data.of_race(race) {
         Ok(home) => home,
         Err(error) => return vec![Err(Error::Unreadable(data.path().into(), error))],
@@ -185,12 +266,12 @@ pub fn save_call_again(data: &DataFolder, race: &str) -> Result<(), Error> {
 }
 
 /// The same on a thread of its own, if there is such a call.
-pub(crate) fn begin_to_save_call(data: &DataFolder, race: &str) -> Option<JoinHandle<()>> {
+fn begin_to_save_call(data: &DataFolder, race: &str) -> Option<JoinHandle<()>> {
     let (path, call) = unsaved_call(data, race)?;
     Builder::new().spawn(move || drop(write_call(path, &call))).ok()
 }
 
-pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Result<Option<Signed>, Error> {
+fn saved_call(data: &DataFolder, race: &str) -> Result<Option<Signed>, Error> {
     if let Some((_, call)) = unsaved_call(data, race) {
         return Ok(Some(call));
     }
@@ -204,7 +285,7 @@ pub fn save_link(data: &DataFolder, link: &Link) -> Result<(), Error> {
 }
 
 /// Those that can be read.
-pub(crate) fn saved_links(data: &DataFolder) -> Vec<Link> {
+fn saved_links(data: &DataFolder) -> Vec<Link> {
     let read = |kind| read_json(&link_path(data, kind)).ok().flatten();
     [LinkKind::Replay, LinkKind::Live].into_iter().filter_map(read).collect()
 }

@@ -5,17 +5,17 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::time::UNIX_EPOCH;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use skidline_net::fresh_life;
 use skidline_sync::{Bytes, PublicKey, SecretKey, Signature};
 use utoipa::ToSchema;
 
+use crate::platform::{SystemTime, fresh_life};
+
 /// Milliseconds of Unix time.
 pub fn unix_ms() -> i64 {
-    UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as i64)
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as i64)
 }
 
 /// The value of the `Authorization` header: `Skidline KEY.TIME.NONCE.SIGNATURE`.

@@ -8,10 +8,13 @@ use anyhow::Result;
 use serde_json::Value;
 use skidline_league_client::unix_ms;
 use tokio::sync::Mutex;
+use tokio::time::sleep_until;
 
-use crate::database::Turn;
 use crate::tables::{Name, Player, Race};
 use crate::{League, http, queue, uptime};
+
+/// The low bits of a key's first two bytes. The keys that differ only from there on are one in 1,024.
+const SLICE: u16 = 63;
 
 pub async fn run(league: Arc<League>) -> Infallible {
     let (league, last_named) = (&*league, Mutex::default());
@@ -21,6 +24,9 @@ pub async fn run(league: Arc<League>) -> Infallible {
         never = every(1000, league, "uptime", || async { note_uptime(league).await.map(drop) }) => never,
         never = every(1000, league, "hearings", || close_hearings(league)) => never,
         never = every(1000, league, "reviews", || review_hearings(league)) => never,
+        never = every(1000, league, "ladder", || league.ladder.refresh(&league.database, league.settings.boards(unix_ms()))) => never,
+        never = every(1000, league, "builds", || league.read_builds()) => never,
+        never = league.database.follow_the_primary(league.public_key()) => never,
         never = every(2000, league, "sweeping", || sweep(league)) => never,
         never = every(2000, league, "naming", || list_names(league, &last_named)) => never,
     }
@@ -32,9 +38,11 @@ async fn every<F: Future<Output = Result<()>>>(
     name: &str,
     chore: impl Fn() -> F,
 ) -> Infallible {
+    let mut began = Instant::now();
     loop {
-        tokio::time::sleep(Duration::from_millis(milliseconds)).await;
-        league.metrics.timed(name, chore()).await;
+        sleep_until((began + Duration::from_millis(milliseconds)).into()).await;
+        began = Instant::now();
+        league.metrics.timed(name, league.database.unless_it_moves(chore())).await;
     }
 }
 
@@ -70,8 +78,9 @@ async fn review_hearings(league: &League) -> Result<()> {
 async fn sweep(league: &League) -> Result<()> {
     league.gate.forget_the_idle();
     league.database.end_the_unread().await?;
-    let Some(mut turn) = league.database.take_turn(Turn::Sweeping).await? else { return Ok(()) };
     let now = unix_ms();
+    sweep_tickets(league, now).await?;
+    let Some(mut turn) = league.database.begin_sweeping().await? else { return Ok(()) };
     let sql =
         "DELETE FROM nonces WHERE time < $1 AND time < (SELECT MIN(time) FROM nonces) + 10000";
     turn.run(sql, [(now - http::NONCES_KEPT_MS).into()]).await?;
@@ -79,25 +88,40 @@ async fn sweep(league: &League) -> Result<()> {
     turn.run(sql, [Race::id_at(now - 2 * queue::CALL_KEPT_MS).into()]).await?;
     for table in ["handouts", "lives"] {
         let sql = format!(
-            "DELETE FROM {table} WHERE race IN (SELECT race FROM {table} WHERE race < $1 ORDER BY race LIMIT 20000)"
+            "DELETE FROM {table} WHERE race = ANY (ARRAY(SELECT race FROM {table} WHERE race < $1 ORDER BY race LIMIT 100000))"
         );
         turn.run(&sql, [Race::id_at(now - queue::HANDOUT_KEPT_MS).into()]).await?;
     }
-    let sql = "DELETE FROM tickets WHERE expires < $1
-               AND key IN (SELECT key FROM tickets WHERE expires < $1 FOR UPDATE SKIP LOCKED)";
-    turn.run(sql, [now.into()]).await?;
     turn.commit().await
 }
 
-/// Goes round the players, from the key `after`, and lists each for the search. An older copy leaves them out, or folds only ASCII.
+/// Goes round the players, from the key `after`, and lists each for the search. Earlier releases left some out, or folded only ASCII.
 async fn list_names(league: &League, after: &Mutex<String>) -> Result<()> {
     const AT_ONCE: usize = 500;
     let (mut after, mut connection) = (after.lock().await, league.database.connect().await?);
-    let sql = "SELECT * FROM players WHERE key > $1 ORDER BY key LIMIT $2";
+    let sql = "SELECT * FROM players WHERE key > unhex($1) ORDER BY key LIMIT $2";
     let players: Vec<Player> =
         connection.select(sql, [after.as_str().into(), AT_ONCE.into()]).await?;
     let names = Vec::from_iter(players.iter().map(Name::of));
     connection.insert::<_, Value>(&names, "NOTHING").await?;
     *after = players.get(AT_ONCE - 1).map_or_else(String::new, |it| it.key.to_string());
     Ok(())
+}
+
+/// Those that waited have addresses, and go at once. No index says when the rest expire, so it looks through a few of them.
+/// It is in no transaction, since their players may come back.
+async fn sweep_tickets(league: &League, now: i64) -> Result<()> {
+    let sql = |which| {
+        format!(
+            "DELETE FROM tickets WHERE key = ANY (ARRAY(
+            SELECT key FROM tickets WHERE {which} AND expires < $1 LIMIT 20000 FOR UPDATE SKIP LOCKED))"
+        )
+    };
+    let mut connection = league.database.connect().await?;
+    connection.run(&sql("since IS NOT NULL"), [now.into()]).await?;
+    let first = fastrand::u16(..) & !SLICE;
+    let [from, to] = [format!("{first:04x}"), format!("{:04x}{:f<60}", first | SLICE, "")];
+    connection
+        .run(&sql("key BETWEEN unhex($2) AND unhex($3)"), [now.into(), from.into(), to.into()])
+        .await
 }

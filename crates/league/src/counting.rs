@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::iter::repeat;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Instant;
 
 use anyhow::Result;
 use skidline_league_client::{RaceState, Reached, Receipt, unix_ms};
@@ -17,19 +18,20 @@ use skidline_sync::{Abandonment, Bytes, LateProof, PublicKey, RaceResult, Roster
 use tokio::sync::{Mutex as Turns, OwnedSemaphorePermit, Semaphore};
 
 use crate::Settings;
-use crate::batch::{Batcher, Lane};
+use crate::batch::{Batcher, HELD_AT_MOST, Lane};
 use crate::database::{Database, list};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 use crate::tables::{Paper, Race};
 use crate::uptime::Uptime;
+pub use copies::{merge as merge_copies, signers};
 use ledger::long::{self, Draft};
 use ledger::{Case, Filed, Filing, Motion};
 use probe::Probe;
 pub use verdict::Gist;
 
-/// How often a filing finds its rows taken and tries again, before it has its whole batch wait for them.
-const TRIES: u32 = 8;
+/// How often a filing finds its rows taken, at least, before its player is turned away.
+const FEWEST_TRIES: u32 = 8;
 
 /// One race as this copy last filed it, for as long as requests about it keep coming.
 type Desk = Turns<Option<Race>>;
@@ -50,8 +52,8 @@ pub struct Counter {
 
 impl Counter {
     pub fn new(settings: &Settings, database: &Database, metrics: &Metrics) -> Counter {
-        let lookups = Lane { name: "lookups", pace_ms: 5, most: 1000 };
-        let filings = Lane { name: "filings", pace_ms: 10, most: 400 };
+        let lookups = Lane { name: "lookups", pace_ms: 15, most: 1000 };
+        let filings = Lane { name: "filings", pace_ms: 40, most: 400 };
         let long_races = Lane { name: "long races", pace_ms: 0, most: 1 };
         let (hearing_ms, its) = (settings.hearing_ms(), metrics.clone());
         let (books, book) =
@@ -84,12 +86,14 @@ impl Counter {
     }
 
     /// A race's eight results come together. They take turns, so that only those with a new signature are verified.
+    ///
+    /// It gives the race too, as it then is.
     pub async fn take_result(
         &self,
         id: &str,
         by: &PublicKey,
         result: RaceResult,
-    ) -> Result<Receipt, Refusal> {
+    ) -> Result<(Receipt, Race), Refusal> {
         let (desk, identity) = (self.desk(id), result.id());
         let (race, by) = self.seat_in(id, by).await?;
         let (signers, votes) = (copies::signers(&result), copies::votes(&result));
@@ -99,16 +103,17 @@ impl Counter {
                 && race.folio.as_ref().is_some_and(|it| it.votes == Some(votes))
                 && signers.iter().zip(kept).all(|(&its, &kept)| (its - kept).is_empty())
         };
+        let confirmed = |race: Race| Ok((receipt(&race, identity), race));
         if has_it_all(&race) {
-            return Ok(receipt(&race, identity));
+            return confirmed(race);
         }
         // What is on the desk now was filed since that look, so it is no older than this request.
         let mut filed = desk.lock().await;
         if let Some(race) = filed.as_ref().filter(|it| has_it_all(it)) {
-            return Ok(receipt(race, identity));
+            return confirmed(race.clone());
         }
         let paper = self.verify(&race, move |roster| verdict::of_result(&result, roster)).await?;
-        Ok(receipt(filed.insert(self.file(id, Motion::Take(paper.into(), by)).await?), identity))
+        confirmed(filed.insert(self.file(id, Motion::Take(paper.into(), by)).await?).clone())
     }
 
     pub async fn take_record(
@@ -188,21 +193,23 @@ impl Counter {
     }
 
     async fn file(&self, race: &str, motion: Motion) -> Result<Race, Refusal> {
-        for tried in 0..=TRIES {
-            let waits = tried == TRIES;
-            let filing = |draft| Filing { race: race.into(), motion: motion.clone(), waits, draft };
+        let (mut tries, began) = (0, Instant::now());
+        // A draft may take seconds, so the time alone is no measure of how long its rows have been held.
+        while tries < FEWEST_TRIES || began.elapsed() < HELD_AT_MOST {
+            tries += 1;
+            let filing = |draft| Filing { race: race.into(), motion: motion.clone(), draft };
             let mut filed = self.filings.ask_by(motion.by(), filing(None)).await?;
             if matches!(filed, Filed::Long) {
                 let (_turn, draft) = self.draft(race, motion.clone()).await?;
                 filed = self.filings.ask_by(motion.by(), filing(Some(draft.into()))).await?;
             }
             match filed {
-                Filed::Done(race) => return Ok(race),
+                Filed::Done(race) => return Ok(*race),
                 Filed::Refused(refusal) => return Err(refusal),
                 Filed::Busy | Filed::Long => {}
             }
         }
-        Err(Refusal::Unavailable)
+        Err(self.filings.turn_away(motion.by()))
     }
 
     async fn draft(

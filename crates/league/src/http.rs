@@ -2,34 +2,42 @@
 
 mod api;
 mod bodies;
+mod cache;
+mod errands;
 mod gate;
 mod pages;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderValue, Method, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use skidline_league_client::{Receipt, Signed};
+use skidline_webrtc::Introducer;
 use tokio::io::{copy, sink};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
+use tokio_util::io::InspectReader;
+use tower_http::cors::{Any, CorsLayer};
 use tower_layer::Layer;
 
 use crate::League;
+use crate::database::json;
 use crate::refusal::Refusal;
+pub use cache::PAGES_KEPT;
 pub use gate::{Gate, NONCES_KEPT_MS};
 
 /// How long a connection may be idle, take over a request's headers, or take none of an answer.
@@ -42,22 +50,33 @@ const CONNECTION_SECONDS: u64 = 4;
 /// The open files that are kept from clients, for the database and all else.
 const SPARE_FILES: u64 = 100;
 
+/// How long a copy that is stopped waits for its requests. One for a race is held for 3 s.
+const DRAINING: Duration = Duration::from_secs(5);
+
+/// Those of four seconds at the peak.
+pub const RECEIPTS_KEPT: usize = 10_000;
+
 type Shared = State<Arc<League>>;
 
 /// Not `axum::serve`, which would let one client hold any number of silent connections for ever.
-pub async fn serve(league: Arc<League>, listener: TcpListener) -> Infallible {
+pub async fn serve(league: Arc<League>, listener: TcpListener, stop: impl Future<Output = ()>) {
     let router: Router = api::router()
         .merge(pages::router())
+        .merge(rooms(&league))
         .fallback(pages::nowhere)
+        .layer(middleware::from_fn_with_state(Arc::default(), cache::serve))
         .layer(middleware::from_fn_with_state(league.clone(), attend))
+        .layer(any_origin())
         .with_state(league.clone());
     let most = u64::from(league.settings.rate.get()) * CONNECTION_SECONDS;
     let (mut connections, mut open) = (JoinSet::new(), HashMap::<IpAddr, u64>::new());
     let (mut owners, room) = (HashMap::new(), Arc::new(Semaphore::new(room_for_clients(&league))));
+    let (mut stop, draining) = (pin!(stop), watch::Sender::new(()));
     loop {
         // The rest wait their turn in the listener's backlog.
-        let place = room.clone().acquire_owned().await;
-        let Ok((stream, from)) = listener.accept().await else {
+        let next = async { (room.clone().acquire_owned().await, listener.accept().await) };
+        let (place, accepted) = tokio::select! { next = next => next, () = &mut stop => break };
+        let Ok((stream, from)) = accepted else {
             // Out of file descriptors, most likely.
             tokio::time::sleep(Duration::from_millis(50)).await;
             continue;
@@ -77,19 +96,64 @@ pub async fn serve(league: Arc<League>, listener: TcpListener) -> Infallible {
         *count += 1;
         let _ = stream.set_nodelay(true);
         let service = TowerToHyperService::new(Extension(client).layer(router.clone()));
+        let mut drain = draining.subscribe();
         let task = connections.spawn(async move {
             let _place = place;
             let mut http = http1::Builder::new();
             http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(64 << 10);
             let mut stream = TimeoutWriter::new(stream);
             stream.set_timeout(Some(IDLE));
-            let mut stream = pin!(stream);
-            if http.serve_connection(TokioIo::new(&mut stream), service).await.is_ok() {
-                let _the_clients_affair = timeout(LINGER, copy(&mut stream, &mut sink())).await;
+            // A room takes its connection over, which counts against the limits until it is dropped there.
+            let (alive, dropped) = oneshot::channel::<()>();
+            let stream = InspectReader::new(Box::pin(stream), move |_| _ = alive.is_closed());
+            let mut connection =
+                Box::pin(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
+            let served = tokio::select! {
+                served = &mut connection => served,
+                _ = drain.changed() => {
+                    connection.as_mut().graceful_shutdown();
+                    connection.as_mut().await
+                }
+            };
+            let rest = Pin::into_inner(connection).into_parts().filter(|_| served.is_ok());
+            let linger = async {
+                if let Some(rest) = rest {
+                    let _the_clients_affair =
+                        timeout(LINGER, copy(&mut rest.io.into_inner(), &mut sink())).await;
+                }
+                dropped.await
+            };
+            tokio::select! {
+                _ = linger => {}
+                _ = drain.changed() => {}
             }
         });
         owners.insert(task.id(), client);
     }
+    drop((listener, draining));
+    let _the_rest_ask_again =
+        tokio::time::timeout(DRAINING, async { while connections.join_next().await.is_some() {} })
+            .await;
+}
+
+/// A page from anywhere may call. It has no cookie to misuse, and must sign as any player does.
+fn any_origin() -> CorsLayer {
+    CorsLayer::new()
+        .allow_origin(Any)
+        // Every origin gets the same answer, and a proxy would keep none that said otherwise.
+        .vary([])
+        .allow_methods([Method::GET, Method::POST, Method::DELETE])
+        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE])
+        .max_age(Duration::from_secs(86_400))
+}
+
+/// Where the seats of a race over ICE meet, unless the operator has named another place.
+fn rooms(league: &League) -> Router<Arc<League>> {
+    let relays = &league.settings.relays;
+    if relays.sites.is_empty() || relays.introducer.is_some() {
+        return Router::new();
+    }
+    Introducer::default().routes().expect("it has no server to refuse").with_state(())
 }
 
 /// A copy whose clients had taken every file could not connect to its database again.
@@ -130,6 +194,12 @@ async fn attend(
 }
 
 impl League {
+    fn seal(&self, receipt: &Receipt) -> Signed {
+        let seal = || Ok::<_, Infallible>(Signed::seal(&self.key, receipt));
+        let Ok(signed) = self.receipts.get_or_insert_with(&json(receipt), seal);
+        signed
+    }
+
     /// Runs a read at the database for a request that is waiting.
     async fn fetch<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> Result<T, Refusal> {
         self.metrics.timed("requests", work).await.ok_or(Refusal::Unavailable)

@@ -8,28 +8,33 @@
 mod accounts;
 mod batch;
 mod board;
+mod builds;
 mod chores;
 mod counting;
 mod database;
 mod http;
 mod losses;
 mod metrics;
+mod modes;
 mod queue;
 mod rating;
 mod refusal;
+mod relays;
 mod settings;
 mod tables;
+mod telemetry;
 pub mod trials;
 mod uptime;
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use skidline_sync::{PublicKey, SecretKey};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use accounts::Accounts;
+pub use builds::Switch;
 use counting::Counter;
 use database::Database;
 pub use database::start_log;
@@ -47,8 +52,12 @@ pub struct League {
     metrics: Metrics,
     gate: Gate,
     accounts: Accounts,
+    builds: builds::Builds,
     queue: Queue,
     counter: Arc<Counter>,
+    ladder: board::Ladder,
+    /// The latest, by their text. A race's seats all get the same.
+    receipts: quick_cache::sync::Cache<String, skidline_league_client::Signed>,
 }
 
 impl League {
@@ -57,13 +66,19 @@ impl League {
         League::begin(settings, false).await
     }
 
+    /// The same, but it never begins a league.
+    pub async fn open_existing(settings: Settings) -> Result<League> {
+        League::open(Settings { key: Some(settings.key_path()), ..settings }).await
+    }
+
     /// The same, for a new league whose key has been made already.
     pub async fn init(settings: Settings) -> Result<League> {
         League::begin(settings, true).await
     }
 
     async fn begin(settings: Settings, is_new: bool) -> Result<League> {
-        ensure!(settings.fewest() <= settings.seats, "--fewest is more than --seats");
+        settings.check_programme()?;
+        settings.relays.check(settings.database.is_some())?;
         let (key, is_new_key) = settings.key()?;
         let is_new = is_new || is_new_key;
         let database = Database::open(&settings.database(is_new)?, key.public(), is_new).await?;
@@ -71,17 +86,22 @@ impl League {
             settings.keep_key()?;
         }
         let metrics = Metrics::new();
-        Ok(League {
+        let league = League {
+            builds: builds::Builds::default(),
             gate: Gate::new(&settings, key.public(), &database, &metrics),
             accounts: Accounts::new(settings.accounts.clone())?,
-            queue: Queue::new(&database, &metrics),
+            queue: Queue::new(&settings, &database, &metrics),
             counter: Arc::new(Counter::new(&settings, &database, &metrics)),
+            ladder: board::Ladder::default(),
+            receipts: quick_cache::sync::Cache::new(http::RECEIPTS_KEPT),
             settings,
             key,
             door: uptime::Door::default(),
             database,
             metrics,
-        })
+        };
+        league.read_builds().await?;
+        Ok(league)
     }
 
     /// The key that clients pin.
@@ -94,7 +114,7 @@ impl League {
         self.serve_until(listener, std::future::pending()).await
     }
 
-    /// Serves until `stop`, and then leaves all of a SQLite database in its one main file.
+    /// Serves until `stop`, and answers the requests that it has. It then leaves all of a SQLite database in its one main file.
     pub async fn serve_until(
         self,
         listener: TcpListener,
@@ -104,9 +124,8 @@ impl League {
         let mut chores = JoinSet::new();
         chores.spawn_on(chores::run(league.clone()), batch::BACK_ROOM.handle());
         tokio::select! {
-            never = http::serve(league.clone(), listener) => match never {},
             ended = chores.join_next() => panic!("a copy must not serve without its chores: {ended:?}"),
-            () = stop => chores.shutdown().await,
+            () = http::serve(league.clone(), listener, stop) => chores.shutdown().await,
         }
         league.database.settle().await
     }

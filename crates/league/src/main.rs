@@ -6,8 +6,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use skidline_league::{League, Settings, trials};
+use skidline_league::{League, Settings, Switch, trials};
 use skidline_terminal::say;
+
+/// The system's took a sixth of the CPU, since one thread frees what another has allocated. See `journal/league-at-its-peak.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs a league: it matches players, signs their rosters, counts their results and serves a leaderboard.
 #[derive(Parser)]
@@ -27,7 +31,14 @@ struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Gives an empty database to a new league whose --key you have made. Run it once, before the first copy.
-    Init(Settings),
+    Init(Box<Settings>),
+    /// Names a build of the game, which gives it a label in the metrics, and closes or opens its queue.
+    Build {
+        #[command(flatten)]
+        switch: Switch,
+        #[command(flatten)]
+        settings: Box<Settings>,
+    },
     #[command(flatten)]
     Trial(trials::Trial),
 }
@@ -44,7 +55,10 @@ fn run(arguments: Arguments) -> Result<ExitCode> {
         .enable_all()
         .build()?;
     match arguments.command {
-        Some(Command::Init(settings)) => runtime.block_on(init(settings)),
+        Some(Command::Init(settings)) => runtime.block_on(init(*settings)),
+        Some(Command::Build { switch, settings }) => runtime.block_on(async {
+            League::open_existing(*settings).await?.switch(switch).await.map(|()| ExitCode::SUCCESS)
+        }),
         Some(Command::Trial(trial)) => runtime.block_on(trial.run()),
         None => runtime.block_on(serve(arguments.settings)),
     }

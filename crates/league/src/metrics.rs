@@ -13,10 +13,12 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use skidline_terminal::warn;
 
+use crate::telemetry::Telemetry;
+
 /// A database that has gone silent never says so.
 const DATABASE_PATIENCE: Duration = Duration::from_secs(10);
 
-type Labelled<M, const N: usize> = Family<[(&'static str, String); N], M>;
+pub type Labelled<M, const N: usize> = Family<[(&'static str, String); N], M>;
 
 #[derive(Clone)]
 pub struct Metrics {
@@ -30,6 +32,7 @@ pub struct Metrics {
     pub verified: Counter,
     pub lost: Counter,
     pub waiting: Gauge,
+    pub races: Telemetry,
 }
 
 impl Metrics {
@@ -39,7 +42,9 @@ impl Metrics {
         };
         let (requests, database_failures, rated, rosters, verified, lost, waiting) =
             Default::default();
+        let mut all = Registry::with_prefix("league");
         let it = Metrics {
+            races: Telemetry::new(&mut all),
             registry: Arc::default(),
             request_seconds: seconds(),
             database_seconds: seconds(),
@@ -51,7 +56,6 @@ impl Metrics {
             lost,
             waiting,
         };
-        let mut all = Registry::with_prefix("league");
         all.register("requests", "Answers, by route and status", it.requests.clone());
         all.register("request_seconds", "Time to answer", it.request_seconds.clone());
         all.register("database_seconds", "Time for a batch or chore", it.database_seconds.clone());
@@ -60,7 +64,7 @@ impl Metrics {
         all.register("rosters", "Rosters signed", it.rosters.clone());
         all.register("verified", "Results and records checked", it.verified.clone());
         all.register("lost", "Signed rosters and papers found missing", it.lost.clone());
-        all.register("waiting", "Players left in the queue by the last match", it.waiting.clone());
+        all.register("waiting", "Players who wait at this copy", it.waiting.clone());
         Metrics { registry: Arc::new(all), ..it }
     }
 

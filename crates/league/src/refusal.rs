@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use skidline_league_client::Problem;
+use skidline_league_client::{FURTHEST_MS, Problem};
 use skidline_sync::PROTOCOL_VERSION;
 
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +29,16 @@ pub enum Refusal {
         what = if *.0 < PROTOCOL_VERSION { "upgrade your game" } else { "the league has yet to be upgraded" }
     )]
     OtherVersion(u32),
+    #[error(
+        "no rival can be within {FURTHEST_MS} ms of you, since your nearest relay or region is {0} ms away: agree to far races, as with --far"
+    )]
+    TooFar(u16),
+    #[error("a party in this league has 1 to {0} players, since more could deny a race its result")]
+    PartySize(usize),
+    #[error("this league has no such mode, but only: {0}")]
+    NoMode(String),
+    #[error("your build of the game may not queue just now: {0}")]
+    Closed(String),
     #[error("that key has no seat in this race")]
     NoSeat,
     #[error("there is no such {0}")]
@@ -62,6 +72,10 @@ impl Refusal {
             Refusal::NotAdmitted(_) => (StatusCode::FORBIDDEN, "not_admitted"),
             Refusal::Barred(_) => (StatusCode::FORBIDDEN, "barred"),
             Refusal::OtherVersion(_) => (StatusCode::FORBIDDEN, "other_version"),
+            Refusal::TooFar(_) => (StatusCode::FORBIDDEN, "too_far"),
+            Refusal::PartySize(_) => (StatusCode::FORBIDDEN, "party_size"),
+            Refusal::NoMode(_) => (StatusCode::FORBIDDEN, "no_mode"),
+            Refusal::Closed(_) => (StatusCode::FORBIDDEN, "closed"),
             Refusal::NoSeat => (StatusCode::FORBIDDEN, "no_seat"),
             Refusal::Unknown(_) => (StatusCode::NOT_FOUND, "unknown"),
             Refusal::Called => (StatusCode::CONFLICT, "called"),

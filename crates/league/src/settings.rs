@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use skidline_net::{create_key, read_key};
-use skidline_sync::SecretKey;
+use skidline_sync::{MAX_SEATS, SecretKey};
 
 use crate::database::EMPTY;
+use crate::modes::Programme;
+use crate::relays::Relays;
 
 const KEY: &str = "league.key";
 const NEW_KEY: &str = "league.key.new";
@@ -24,7 +26,7 @@ pub struct Settings {
     /// The folder for the league's key and its SQLite file.
     #[arg(long, value_name = "DIR", default_value = "league")]
     pub data: PathBuf,
-    /// Keep everything in PostgreSQL instead, which any number of copies may share.
+    /// Keep everything in PostgreSQL instead, which any number of copies may share. It may list a primary and its standbys.
     // Any copy may then die, and three counted about 1,000 results a second where one counted 640. The gain over SQLite
     // was not measured. It is off since SQLite needs no setting up. Turn it on once one copy is not enough.
     // See `journal/league.md`.
@@ -34,10 +36,10 @@ pub struct Settings {
     #[arg(long, value_name = "FILE")]
     pub key: Option<PathBuf>,
     /// The players in a full race.
-    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u8).range(2..=8))]
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u8).range(2..=MAX_SEATS as i64))]
     pub seats: u8,
     /// The fewest in a race, once someone has waited for --patience [default: 4, or --seats if that is less]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(2..=8))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(2..=MAX_SEATS as i64))]
     pub fewest: Option<u8>,
     /// How long a player waits for a full race.
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
@@ -60,15 +62,22 @@ pub struct Settings {
     /// Take each client's address from the end of X-Forwarded-For. Only the proxy must be able to connect.
     // It gives each client behind a proxy its own `rate`, where all would share the proxy's; that gain was not
     // measured. It is off since a client that connects directly could claim any address. Turn it on behind a proxy
-    // that sets the header. No journal entry is about it: `journal/league.md` has the design, and `docs/league.md` the
-    // proxy's settings.
+    // that sets the header. See `journal/switches.md`, and `docs/league.md` for the proxy's settings.
     #[arg(long)]
     pub behind_proxy: bool,
+    /// A region that players may name, to have a label of its own in the metrics, as each relay has. Give each one.
+    #[arg(long = "region", value_name = "NAME")]
+    pub regions: Vec<String>,
+    #[command(flatten)]
+    pub relays: Relays,
+    #[command(flatten)]
+    pub programme: Programme,
 }
 
 impl Settings {
-    pub(crate) fn fewest(&self) -> u8 {
-        self.fewest.unwrap_or(self.seats.min(4))
+    /// In seconds, of any mode.
+    pub(crate) fn longest_race(&self) -> u32 {
+        self.modes().iter().map(|it| it.seconds).max().unwrap_or(self.seconds)
     }
 
     pub(crate) fn hearing_ms(&self) -> i64 {
@@ -80,12 +89,16 @@ impl Settings {
     /// A key that is made here waits under another name until [`keep_key`](Settings::keep_key). So a first start that is
     /// killed can be repeated, and no later one is taken for a first.
     pub(crate) fn key(&self) -> Result<(SecretKey, bool)> {
-        let path = self.key.clone().unwrap_or_else(|| self.data.join(KEY));
+        let path = self.key_path();
         if self.key.is_some() || exists(&path)? {
             return Ok((read_key(&path)?, false));
         }
         let new = self.folder()?.join(NEW_KEY);
         Ok((if exists(&new)? { read_key(&new) } else { create_key(&new) }?, true))
+    }
+
+    pub(crate) fn key_path(&self) -> PathBuf {
+        self.key.clone().unwrap_or_else(|| self.data.join(KEY))
     }
 
     pub(crate) fn keep_key(&self) -> Result<()> {

@@ -1,97 +1,128 @@
 //! The rows of the tables in `migrations/`.
 //!
-//! Whoever locks several rows takes races before players, and each kind in the order of its keys. So copies never deadlock.
+//! A transaction skips the rows that another holds, and inserts none that another might. So no copy waits for one that hangs.
+
+mod columns;
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use skidline_league_client::{Call, Folio, LinkKind, RaceState};
+use serde_json::Value;
+use skidline_league_client::{Board, Call, Folio, LinkKind, RaceState};
 use skidline_sync::{Bytes, Life, PublicKey, Seats};
 
 use crate::counting::Gist;
-use crate::database::{Table, json};
+use crate::database::{Table, json, list};
 use crate::rating::{Change, Fate, Form, Note};
+use columns::{flag, nested, packed_json};
+pub use columns::{joined, packed};
 
 macro_rules! table {
-    ($row:ty, $name:literal, $key:literal, $($rest:ident)*) => {
+    ($row:ty, $name:literal, $key:literal, $($rest:ident)* $(; bytes: $($bytes:ident)*)?) => {
         impl Table for $row {
             const NAME: &str = $name;
             const KEY: &str = $key;
             const REST: &[&str] = &[$(stringify!($rest)),*];
+            const BYTES: &[&str] = &[$($(stringify!($bytes)),*)?];
         }
     };
 }
 
-/// A column of text that holds JSON.
-mod nested {
-    use serde::de::{DeserializeOwned, Error};
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    pub fn serialize<T: Serialize, S: Serializer>(value: &T, out: S) -> Result<S::Ok, S::Error> {
-        out.serialize_str(&super::json(value))
-    }
-
-    pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
-        from: D,
-    ) -> Result<T, D::Error> {
-        serde_json::from_str(&String::deserialize(from)?).map_err(D::Error::custom)
-    }
-}
-
-/// A column of 0 or 1, since the two databases differ over booleans.
-pub mod flag {
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(value: &bool, out: S) -> Result<S::Ok, S::Error> {
-        out.serialize_i64((*value).into())
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
-        Ok(i64::deserialize(from)? != 0)
-    }
-}
-
-/// The start of a key, which is enough to know a rival again.
-pub type Face = Bytes<4>;
+/// The start of a key, which is enough to know a rival again. One stranger in a thousand is taken for one.
+pub type Face = Bytes<2>;
 
 pub fn face(key: &PublicKey) -> Face {
     Bytes(std::array::from_fn(|at| key.0[at]))
 }
 
+/// A step of a player's history: the 27 hex digits of a race's name, and one for the seat. Zeros lead nowhere.
+///
+/// Each leads to the one before. An index by player would have a page written for each seat of each race.
+pub type Step = Bytes<14>;
+
+fn step(race: &str, seat: usize) -> Option<Step> {
+    format!("{race}{seat:x}").parse().ok()
+}
+
+/// A key on one board. It gets its row when its first race there is counted, so that free keys can't fill the table.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Player {
     pub key: PublicKey,
+    #[serde(flatten)]
+    pub board: Board,
     pub name: String,
     #[serde(flatten)]
     pub form: Form,
     /// [`Form::score`], for the leaderboard's index.
     pub score: f64,
+    /// It holds on every board.
     pub barred_until: i64,
     /// The latest rivals, oldest first.
-    #[serde(with = "nested")]
+    #[serde(with = "joined")]
     pub met: Vec<Face>,
+    /// The race that was counted last.
+    pub latest: Option<Step>,
+    /// The newest that has been counted, if that is not the latest.
+    pub newest: Option<Step>,
 }
-table!(Player, "players", "key", name rating uncertainty fine suspicion races wins undone score barred_until met);
+table!(Player, "players", "key, mode, season", name rating uncertainty fine suspicion races wins undone score barred_until met latest newest; bytes: key met latest newest);
 
 impl Player {
-    pub fn new(key: PublicKey) -> Player {
-        let (name, form, met) = Default::default();
-        Player { key, name, score: Form::score(&form), form, barred_until: 0, met }
+    /// The rivals of about eight races.
+    pub const RIVALS_KEPT: usize = 56;
+
+    /// What follows `FROM` for some keys of a board, which [`Player::among`] names.
+    pub const AMONG: &str = "players WHERE key IN KEYS($1) AND mode = $2 AND season = $3";
+
+    pub fn among(keys: impl IntoIterator<Item: Serialize>, board: &Board) -> [Value; 3] {
+        [list(keys), board.mode.as_str().into(), board.season.as_str().into()]
+    }
+
+    pub fn new(board: Board, key: PublicKey) -> Player {
+        let (name, form, met, latest, newest) = Default::default();
+        let score = Form::score(&form);
+        Player { key, board, name, score, form, barred_until: 0, met, latest, newest }
+    }
+
+    /// Puts a race that is counted for the first time into its history, and gives the step before. The newest race names it.
+    pub fn enter(&mut self, race: &Race, seat: usize) -> Step {
+        let (before, newest) = (self.latest, self.newest.or(self.latest));
+        self.newest = newest.filter(|it| it.to_string() > race.id);
+        if self.newest.is_none() {
+            self.name.clone_from(&race.names[seat]);
+        }
+        self.latest = step(&race.id, seat).or(before);
+        before.unwrap_or_default()
     }
 }
 
-/// A name that a player has had, [folded](Name::fold) for the search.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub struct Name {
-    pub name: String,
+/// A key may not queue in any mode, for what it did on some board.
+#[derive(Deserialize)]
+pub struct Bar {
     pub key: PublicKey,
+    pub barred_until: i64,
 }
-table!(Name, "names", "name, key",);
+
+impl Bar {
+    /// Those of a list of keys that end after a time. The longest comes last.
+    pub const AFTER: &str = "SELECT key, barred_until FROM players
+        WHERE key IN KEYS($1) AND barred_until > 0 AND barred_until > $2 ORDER BY barred_until";
+}
+
+/// A name that a player has had, [folded](Name::fold) for the search.
+#[derive(Serialize)]
+pub struct Name {
+    #[serde(flatten)]
+    board: Board,
+    name: String,
+    key: PublicKey,
+}
+table!(Name, "names", "mode, season, name, key", ; bytes: key);
 
 impl Name {
-    pub fn of(player: &Player) -> Name {
-        Name { name: Name::fold(&player.name), key: player.key }
+    pub fn of(Player { board, name, key, .. }: &Player) -> Name {
+        Name { board: board.clone(), name: Name::fold(name), key: *key }
     }
 
     /// In lower case. It goes by way of the upper, since a capital may have two small forms.
@@ -105,7 +136,10 @@ pub struct Race {
     /// It begins with the time at which it was made: see [`Race::id_at`].
     pub id: String,
     /// As JSON, since reading a roster checks its keys, and few requests need that.
+    #[serde(with = "packed")]
     pub roster: String,
+    #[serde(flatten)]
+    pub board: Board,
     #[serde(with = "nested")]
     pub names: Vec<String>,
     pub state: RaceState,
@@ -120,7 +154,7 @@ pub struct Race {
     #[serde(with = "nested")]
     pub folio: Option<Stamp>,
 }
-table!(Race, "races", "id", roster names state result since due lost folio);
+table!(Race, "races", "id", roster mode season names state result since due lost folio; bytes: roster);
 table!(Folio, "books", "book", number);
 
 /// The folio of a race's last filing, and the result that it then had. A copy of protocol 4 files a result and leaves this as it was.
@@ -148,6 +182,7 @@ impl Race {
         Race {
             id: call.roster.race().into(),
             roster: json(&call.roster),
+            board: call.board.clone(),
             names: call.entrants.iter().map(|it| it.name.clone()).collect(),
             state: RaceState::Open,
             result: None,
@@ -174,6 +209,14 @@ impl Race {
         format!("{time:011x}")
     }
 
+    pub fn build(&self) -> Result<String> {
+        #[derive(Deserialize)]
+        struct Build {
+            build: String,
+        }
+        Ok(serde_json::from_str::<Build>(&self.roster)?.build)
+    }
+
     /// In seat order.
     pub fn keys(&self) -> Result<Vec<PublicKey>> {
         #[derive(Deserialize)]
@@ -191,11 +234,12 @@ pub struct Paper {
     /// and then has the seat that brought it: `ID.1.3`.
     /// Or `proof.3` for one that seat 3 cheated.
     pub slot: String,
+    #[serde(with = "packed")]
     pub file: String,
     #[serde(with = "nested")]
     pub gist: Gist,
 }
-table!(Paper, "papers", "race, slot", file gist);
+table!(Paper, "papers", "race, slot", file gist; bytes: file);
 
 impl Paper {
     /// Its identity, if it is a result.
@@ -209,22 +253,29 @@ impl Paper {
     }
 }
 
+/// What a race did to its players, so that it can be undone. Both lists are in seat order.
 #[derive(Serialize, Deserialize)]
-pub struct Placing {
+pub struct Placings {
     pub race: String,
-    pub key: PublicKey,
-    pub note: Note,
-    /// The player as the race was first rated, so that no paper gains by coming late.
-    #[serde(with = "nested", rename = "form")]
-    pub before: Form,
-    #[serde(flatten)]
-    pub change: Change,
-    /// What it was rated by, where that was more than its place: see [`Placing::fate`].
-    #[serde(with = "nested")]
-    pub fate: Option<Fate>,
+    /// Each player's race before this one.
+    #[serde(with = "joined")]
+    pub earlier: Vec<Step>,
+    #[serde(with = "packed_json")]
+    pub seats: Vec<Placing>,
     pub at: i64,
 }
-table!(Placing, "placings", "race, key", note form place is_partial blame rating uncertainty fine suspicion fate at);
+table!(Placings, "placings", "race", earlier seats at; bytes: earlier seats);
+
+#[derive(Serialize, Deserialize)]
+pub struct Placing {
+    pub note: Note,
+    /// The player as the race was first rated, so that no paper gains by coming late.
+    pub before: Form,
+    pub change: Change,
+    /// What it was rated by, where that was more than its place: see [`Placing::fate`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fate: Option<Fate>,
+}
 
 impl Placing {
     pub fn fate(&self) -> Fate {
@@ -242,11 +293,13 @@ pub struct Link {
 }
 table!(Link, "links", "race, seat, kind", url);
 
+/// A player who waits for a race.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ticket {
     pub key: PublicKey,
     pub life: Life,
     pub name: String,
+    pub mode: String,
     /// And the protocol's version.
     #[serde(with = "nested")]
     pub build: (String, u32),
@@ -254,24 +307,27 @@ pub struct Ticket {
     pub delays: BTreeMap<String, u16>,
     pub address: String,
     pub rating: f64,
-    #[serde(with = "nested")]
+    #[serde(with = "joined")]
     pub met: Vec<Face>,
     /// When it joined the queue. Once it is called, when its player last signed a request to be in that, or out of it.
     pub since: i64,
     pub expires: i64,
-    /// Empty for the mark of a player who has left the queue.
-    pub race: Option<String>,
-    /// Once it is called, no new life of its key takes its place before this, unless the race has a result.
-    /// Until then, it is when its player signed the request.
-    pub held_until: i64,
+    /// When its player signed the request.
+    pub signed_at: i64,
     /// A hash of the address that it was asked for from.
     pub origin: Bytes<4>,
-    /// As in its entry.
+    /// This and the next are as in its entry.
     pub only_via: Option<String>,
+    #[serde(with = "flag")]
+    pub goes_far: bool,
+    /// A hash of its code, and its size.
+    #[serde(with = "nested")]
+    pub party: Option<(Bytes<16>, usize)>,
 }
-table!(Ticket, "tickets", "key", life name build delays address rating met since expires race held_until origin only_via);
+// It has no field `race`, so it leaves that column null.
+table!(Ticket, "tickets", "key", life race signed_at expires since name mode build delays address rating met origin only_via goes_far party; bytes: key met);
 
-/// A life that has been called. Its ticket says so only until the key's next life enters.
+/// A life that has been called. Its [`Stub`] says so only until the key's next life enters.
 #[derive(Serialize, Deserialize)]
 pub struct CalledLife {
     pub id: Bytes<16>,
@@ -285,24 +341,53 @@ impl CalledLife {
     }
 }
 
-/// This player was given its call in time for the start.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What every row of `tickets` has, and all that is left of a [`Ticket`] that no longer waits.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Stub {
+    pub key: PublicKey,
+    pub life: Life,
+    /// None while it waits, and empty for a key that is out of the queue.
+    pub race: Option<String>,
+    pub seat: usize,
+    /// When its player signed the latest request that has changed it.
+    pub signed_at: i64,
+    /// Once it is called, no new life of its key takes its place before this, unless the race has a result.
+    pub held_until: i64,
+    pub expires: i64,
+    /// Only while it waits.
+    #[serde(skip_serializing)]
+    pub since: Option<i64>,
+}
+table!(Stub, "tickets", "key", life race seat signed_at held_until expires; bytes: key);
+
+/// These seats were given their call in time for the start, or have said that they gave up on the race. A race may have several of each.
+#[derive(Serialize, Deserialize)]
 pub struct Handout {
     pub race: String,
-    pub key: PublicKey,
+    #[serde(with = "flag")]
+    pub gave_up: bool,
+    pub seats: Seats,
 }
-table!(Handout, "handouts", "race, key",);
+table!(Handout, "handouts", "race, gave_up, seats",);
+
+impl Handout {
+    pub fn seats(all: &[Handout], race: &str, gave_up: bool) -> Seats {
+        let its = all.iter().filter(|it| it.race == race && it.gave_up == gave_up);
+        its.fold(Seats::NONE, |seats, it| seats | it.seats)
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SignedCall {
     pub race: String,
+    #[serde(with = "packed")]
     pub signed: String,
 }
-table!(SignedCall, "calls", "race", signed);
+table!(SignedCall, "calls", "race", signed; bytes: signed);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Nonce {
     pub time: i64,
     pub id: Bytes<16>,
 }
-table!(Nonce, "nonces", "time, id",);
+table!(Nonce, "nonces", "time, id", ; bytes: id);

@@ -121,7 +121,8 @@ async fn note_after(
 /// One that began later keeps its end, since it may be this clock that is wrong.
 /// A race that is named for the future would seem to have begun after every outage, so it may have had one.
 async fn bring_races_back(database: &Database, now: i64, settings: &Settings) -> Result<()> {
-    let (mut connection, end) = (database.connect().await?, Race::end(now, settings.seconds));
+    let (mut connection, end) =
+        (database.connect().await?, Race::end(now, settings.longest_race()));
     let sql = "UPDATE races SET due = $1 WHERE id IN
         (SELECT id FROM races WHERE state = 'reported' AND due > $1 AND since <= $2 AND id <= $3 ORDER BY id FOR UPDATE)";
     let due = end + settings.hearing_ms();

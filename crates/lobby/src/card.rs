@@ -93,6 +93,18 @@ fn digest(value: &impl Serialize) -> Vec<u8> {
 }
 
 impl Card {
+    /// Of a race that a league has made, with the players' `names` in seat order. Race with that roster, which says more than the card's.
+    pub fn of_roster(roster: &Roster, seconds: u32, names: impl Iterator<Item = String>) -> Card {
+        let player = |(seat, name)| {
+            let (key, life) = (roster.key(seat)?, roster.first_life(seat).unwrap_or_default());
+            Some(Player { name, bot: false, key, address: None, life })
+        };
+        let names = names.chain(std::iter::repeat(String::new()));
+        let players = roster.seats().iter().zip(names).filter_map(player).collect();
+        let (race, build) = (roster.race().into(), roster.build().unwrap_or_default().into());
+        Card { race, heat: 1, seconds, build, introducer: None, players, start: None }
+    }
+
     /// What its players, whose `pledges` these are, are asked to vouch for.
     pub(crate) fn call(
         &self,

@@ -5,7 +5,7 @@
 //! A disk that is stuck, full or read-only costs only that: the player is warned, and races.
 
 use std::cmp::Reverse;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -13,8 +13,8 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use skidline_lobby::{Card, Secret, label};
 use skidline_net::{
-    FileError, Launch, RosterFile, SeatLock, fresh_key, is_there, list_folder, read_key,
-    read_or_create_key, unless_stuck,
+    FileError, FolderLock, Launch, RosterFile, SeatLock, fresh_key, is_there, list_folder,
+    read_key, read_or_create_key, unless_stuck,
 };
 use skidline_sync::{Config, SecretKey};
 use skidline_terminal::warn;
@@ -24,10 +24,9 @@ use crate::hiding::NOTE;
 const HOST: &str = "host";
 const HEAT: &str = "heat-";
 const CARD: &str = "card";
-const LOCK: &str = "lock";
 const NAME: &str = "name";
 /// An empty file: the race has ended for this seat, with a result or without.
-pub const OVER: &str = "over";
+const OVER: &str = "over";
 /// How long to wait for the disk. The other players wait twice as long for this one to start.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A seat is kept for 10 s, and may have last written its replay 2 s before it died.
@@ -51,7 +50,7 @@ pub struct Locker {
     pub key: SecretKey,
     /// The last race in which this or an earlier process got as far as the start.
     last: Option<Heat>,
-    lock: Option<File>,
+    lock: Option<FolderLock>,
     may_have_hidden: bool,
     /// The guests' folders that other processes had, with no race on, as this one was taken. It keeps them until it has a race of its own.
     passed_over: Vec<PathBuf>,
@@ -175,10 +174,12 @@ impl Locker {
 
     /// The system keeps the folder locked for it, so only its seat's lock can tell.
     fn of_a_frozen_process(folder: PathBuf) -> Option<Locker> {
-        let locker = Locker::read(lock_file(&folder).ok()?, folder).ok()?;
+        let locker = Locker::read(FolderLock::of_another(&folder).ok()?, folder).ok()?;
         let roster = locker.last.as_ref()?.card.roster().ok()?;
         let is_frozen = SeatLock::is_frozen(&roster, roster.seat_of(&locker.key.public())?);
-        is_frozen.then_some(locker).inspect(|it| it.lock.iter().for_each(lock_when_free))
+        is_frozen
+            .then_some(locker)
+            .inspect(|it| it.lock.iter().for_each(FolderLock::take_when_free))
     }
 
     /// For a guest whom the race has started without. The process that had its key may only have been dying, with no card yet.
@@ -197,14 +198,16 @@ impl Locker {
 
     fn first_free(folders: impl IntoIterator<Item = PathBuf>) -> Result<Option<Locker>> {
         for folder in folders {
-            if let Some(lock) = lock(&folder).map_err(FileError::about("data folder", &folder))? {
+            if let Some(lock) =
+                FolderLock::take(&folder).map_err(FileError::about("data folder", &folder))?
+            {
                 return Locker::read(lock, folder).map(Some);
             }
         }
         Ok(None)
     }
 
-    fn read(lock: File, folder: PathBuf) -> Result<Locker> {
+    fn read(lock: FolderLock, folder: PathBuf) -> Result<Locker> {
         let key = read_or_create_key(&folder.join("key"))?;
         let last = match last_heat(&folder) {
             // The host has the card, and `keep` looks it up by its name.
@@ -418,30 +421,5 @@ fn last_written(locker: &Path) -> Option<SystemTime> {
     files.iter().filter_map(|file| file.metadata().ok()?.modified().ok()).max()
 }
 
-pub fn lock(folder: &Path) -> io::Result<Option<File>> {
-    let try_lock = |file: File| match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
-        Err(TryLockError::WouldBlock) => Ok(None),
-        Err(TryLockError::Error(error)) => Err(error),
-    };
-    // A disk that is frozen or read-only can still lock one that is there. NFS locks only what is open for writing.
-    let path = folder.join(LOCK);
-    File::open(&path).and_then(try_lock).or_else(|_| {
-        fs::create_dir_all(folder)?;
-        try_lock(File::create(&path)?)
-    })
-}
-
-/// The file that another process has locked.
-pub fn lock_file(folder: &Path) -> io::Result<File> {
-    File::open(folder.join(LOCK))
-}
-
-/// Takes over from a frozen process as soon as that ends. The lock is then held for as long as `file` is open.
-pub fn lock_when_free(file: &File) {
-    let _the_seat_has_its_own_lock =
-        file.try_clone().and_then(|it| std::thread::Builder::new().spawn(move || it.lock()));
-}
-
 #[cfg(test)]
-pub mod tests;
+mod tests;

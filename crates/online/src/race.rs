@@ -189,6 +189,7 @@ fn run_unless(
     } else if let (Some(window), None) = (&mut screen.window, pressed) {
         window.wait(&scene)?;
     }
+    screen.summary = Some(scene.summary);
     if let Some(readout) = scene.readout {
         say!("{} rollbacks, {:.2}% stalled", readout.rollbacks, readout.stall * 100.0);
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use skidline_kart::{Rules, Skidline};
 use skidline_lobby::LONGEST_LINE;
-use skidline_sync::{Seat, USUAL_SEATS};
+use skidline_sync::{Seat, Summary, USUAL_SEATS};
 use skidline_terminal::{Flag, SIGINT, SIGTERM, is_unheard, say};
 use skidline_window::{Key, Scene, Stage, Window};
 
@@ -24,6 +24,8 @@ pub struct Screen {
     pub quit: Arc<AtomicBool>,
     /// Shown as this is dropped, until a key. So drop it after all that another launch may need.
     pub last_scene: Option<Scene>,
+    /// Of the last race that it has shown.
+    pub summary: Option<Summary>,
     /// The lines of the terminal, once it is listened to.
     terminal: Option<Receiver<String>>,
     /// The last lines, in a lobby that has a chat.
@@ -50,6 +52,7 @@ impl Screen {
             window,
             quit,
             last_scene: None,
+            summary: None,
             terminal: None,
             chat: None,
             unsent: None,

@@ -1,4 +1,4 @@
-//! The ways to the other seats: iroh between those who have a ticket, and ICE to or from one who came by a link.
+//! The ways to the other seats: iroh between those who have a ticket, and ICE in a league with relays, and to or from one who came by a link.
 
 use std::io;
 use std::sync::Arc;

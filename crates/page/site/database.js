@@ -18,3 +18,6 @@ export function storeOf(database, store) {
 
 /** All the keys that begin so. */
 export const under = (...key) => IDBKeyRange.bound(key, [...key, []]);
+
+/** Gives `otherwise` if there is no answer in time. A stuck disk gives none, and no error either. */
+export const within = (ms, answer, otherwise) => Promise.race([answer, new Promise((resolve) => setTimeout(resolve, ms, otherwise))]);

@@ -1,5 +1,6 @@
 // Puts a seat's races on the shelf as they go, and looks after the button that saves the replay.
 
+import { within } from "./database.js";
 import { $, download } from "./screen.js";
 import { inputsOf, keepInputs, keepRace, keepReplay, replayOf, resultOf } from "./shelf.js";
 
@@ -7,8 +8,6 @@ import { inputsOf, keepInputs, keepRace, keepReplay, replayOf, resultOf } from "
 const PATIENCE_MS = 4000;
 /** Each turn asks a rival for 5 kB. */
 const TURN_MS = 20;
-
-const patiently = (promise, otherwise) => Promise.race([promise, new Promise((resolve) => setTimeout(resolve, PATIENCE_MS, otherwise))]);
 
 export class Recorder {
   /** The latest: its `id`, its `inputs` before this page and `since`, its `search` for a result, and from that on its `reel`, `file` and `excuse`. */
@@ -66,7 +65,7 @@ export class Recorder {
   }
 
   async #openReel(race, locker) {
-    const [inputs, kept] = await Promise.all([patiently(race.inputs, []), patiently(replayOf(race.id))]);
+    const [inputs, kept] = await Promise.all([within(PATIENCE_MS, race.inputs, []), within(PATIENCE_MS, replayOf(race.id))]);
     race.file = kept;
     if (kept && race === this.#race) this.racer.take_times(kept);
     race.reel = new this.wasm.Reel(locker, new Uint8Array(await new Blob([...inputs, ...race.since]).arrayBuffer()));

@@ -4,8 +4,11 @@
 
 #![cfg(target_arch = "wasm32")]
 
+mod courier;
 mod locker;
+mod lookup;
 mod picture;
+mod queue;
 mod race;
 mod reel;
 mod replay;

@@ -1,15 +1,19 @@
 //! What a seat keeps, and what its last race is made from.
 
 use serde::{Deserialize, Serialize};
+use skidline_league_client::{Call, Client, Relay, Signed, http_client};
 use skidline_lobby::{Card, Link, Secret};
-use skidline_sync::{Bytes, Life, MAX_SEATS, Roster, SecretKey, Setup};
-use skidline_webrtc::{Meeting, random};
+use skidline_sync::{
+    Bytes, Life, MAX_SEATS, PROTOCOL_VERSION, PublicKey, Roster, SecretKey, Setup,
+};
+use skidline_webrtc::{IceServer, Meeting, random};
 use wasm_bindgen::prelude::*;
 
 /// All that must outlast a reload. The page stores it as JSON. It never holds a life.
 #[derive(Serialize, Deserialize)]
 pub struct Locker {
-    pub link: Link,
+    #[serde(flatten)]
+    pub organiser: Organiser,
     pub seed: Bytes<32>,
     pub name: String,
     /// For a host: how long its races last, and with how many people the first starts by itself.
@@ -44,6 +48,22 @@ pub struct Locker {
     pub hides: bool,
 }
 
+/// Who makes this player's races.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Organiser {
+    Link(Link),
+    League(League),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct League {
+    pub url: String,
+    pub key: PublicKey,
+    /// To the race of the card. Its signature was checked as it came.
+    pub call: Option<Signed>,
+}
+
 /// What a player of this name is called in a race.
 #[wasm_bindgen]
 pub fn label(name: &str) -> String {
@@ -53,7 +73,7 @@ pub fn label(name: &str) -> String {
 /// The locker of a player who follows `link`.
 #[wasm_bindgen]
 pub fn locker_to_join(link: &str, name: String) -> Result<String, JsError> {
-    Ok(serde_json::to_string(&Locker::new(link.parse()?, random(), name))?)
+    Ok(serde_json::to_string(&Locker::new(Organiser::Link(link.parse()?), random(), name))?)
 }
 
 /// The locker of a player who opens a race of their own.
@@ -75,15 +95,31 @@ pub fn locker_to_host(
     };
     let (seconds, expected) = (seconds.clamp(1, 3600), expected.clamp(2, MAX_SEATS));
     let fixed_delay = delay.map(|it| it.clamp(2, 12) as u8);
-    let locker = Locker::new(link, seed, name);
+    let locker = Locker::new(Organiser::Link(link), seed, name);
     Ok(serde_json::to_string(&Locker { seconds, expected, fixed_delay, ..locker })?)
 }
 
+/// The locker of the player whose key has this `seed`, in the league with that `key`.
+#[wasm_bindgen]
+pub fn locker_to_queue(
+    url: String,
+    key: &str,
+    seed: &str,
+    name: String,
+) -> Result<String, JsError> {
+    let league = Organiser::League(League { url, key: read_key(key)?, call: None });
+    Ok(serde_json::to_string(&Locker::new(league, read_key(seed)?, name))?)
+}
+
+pub fn read_key(hex: &str) -> Result<Bytes<32>, JsError> {
+    hex.parse().or(Err(JsError::new("that is not a whole key: copy all of the link")))
+}
+
 impl Locker {
-    fn new(link: Link, seed: Bytes<32>, name: String) -> Locker {
+    fn new(organiser: Organiser, seed: Bytes<32>, name: String) -> Locker {
         let (card, result) = (None, None);
         Locker {
-            link,
+            organiser,
             seed,
             name,
             seconds: 0,
@@ -104,25 +140,63 @@ impl Locker {
         }
     }
 
+    pub fn link(&self) -> Option<&Link> {
+        let Organiser::Link(link) = &self.organiser else { return None };
+        Some(link)
+    }
+
+    pub fn client(&self) -> Result<Option<Client>, JsError> {
+        let Organiser::League(league) = &self.organiser else { return Ok(None) };
+        Ok(Some(Client::new(http_client(None)?, &league.url, league.key)))
+    }
+
+    fn call(&self) -> Option<Call> {
+        let Organiser::League(league) = &self.organiser else { return None };
+        serde_json::from_str(&league.call.as_ref()?.text).ok()
+    }
+
+    /// In a league all of it is the league's choice, and none a rival's. So one who hides can trust it.
     pub fn meeting(&self) -> Meeting {
-        Meeting { hide_address: self.hides, ..self.link.meeting() }
+        let server = |Relay { url, username, password }| IceServer { url, username, password };
+        let meeting = match (&self.organiser, self.call()) {
+            (Organiser::Link(link), _) => link.meeting(),
+            (Organiser::League(league), None) => Meeting::new(&league.url, ""),
+            (Organiser::League(league), Some(call)) => Meeting {
+                ice_servers: call.relays.into_iter().map(server).collect(),
+                ..Meeting::new(call.introducer.as_ref().unwrap_or(&league.url), call.roster.race())
+            },
+        };
+        Meeting { hide_address: self.hides, ..meeting }
+    }
+
+    /// The version that the last race was made for.
+    pub fn protocol(&self) -> u32 {
+        let called = self.call().and_then(|it| it.roster.protocol());
+        called.or(self.card.as_ref().map(Card::protocol)).unwrap_or(PROTOCOL_VERSION)
     }
 
     pub fn roster(&self) -> Result<Roster, JsError> {
-        Ok(self.card.as_ref().ok_or_else(|| JsError::new("there has been no race"))?.roster()?)
+        match (self.call(), &self.card) {
+            (Some(call), _) => Ok(call.roster),
+            (None, Some(card)) => Ok(card.roster()?),
+            (None, None) => Err(JsError::new("there has been no race")),
+        }
     }
 
     pub fn setup(&self, life: Life) -> Result<Setup, JsError> {
-        let config = self.card.as_ref().map(Card::config).unwrap_or_default();
+        let called = self.call().map(|it| it.config());
+        let config = called.or(self.card.as_ref().map(Card::config)).unwrap_or_default();
         Ok(Setup { config, ..Setup::new(self.roster()?, SecretKey::from_seed(self.seed.0), life) })
     }
 
-    /// The last race's `roster.json`. It has the players' names, which the race's own name vouches for.
+    /// The last race's `roster.json`. It has the players' names if the race's own name vouches for them.
     pub fn roster_file(&self) -> Option<String> {
         let card = self.card.as_ref()?;
         let mut roster = serde_json::to_value(self.roster().ok()?).ok()?;
-        roster["protocol"] = card.protocol().into();
-        roster["names"] = card.names().0[..card.players.len()].into();
+        roster["protocol"] = self.protocol().into();
+        if self.link().is_some() {
+            roster["names"] = card.names().0[..card.players.len()].into();
+        }
         Some(roster.to_string())
     }
 }

@@ -5,8 +5,10 @@ mod friends;
 use std::cell::RefCell;
 use std::time::Duration;
 
+use n0_future::time::Instant;
 use serde::Serialize;
 use skidline_kart::{Bot, Rules, Skidline};
+use skidline_league_client::Client;
 use skidline_lobby::{Card, Company, HostGone, Link, Lot, Notice, Room, Unsaid, Visit};
 use skidline_sync::{
     Ending, Frame, Life, Obstacle, Outcome, PROTOCOL_VERSION, RaceResult, Seat, SecretKey,
@@ -18,8 +20,10 @@ use skidline_window::{Live, Scene, Stage, Verdict, Watched};
 use wasm_bindgen::prelude::*;
 use web_sys::HtmlCanvasElement;
 
-use crate::locker::Locker;
+use crate::locker::{Locker, Organiser, label};
+use crate::lookup::Lookup;
 use crate::picture::Picture;
+use crate::queue::{Called, Queue, Wishes};
 use friends::Doubt;
 
 const BOT_PRESSES_PER_S: f64 = 3.0;
@@ -33,7 +37,7 @@ thread_local! {
 /// What the page shows around the canvas.
 #[derive(Default, Serialize)]
 struct Status {
-    /// `lobby`, `racing`, `leaving` or `over`.
+    /// `lobby`, `queue`, `racing`, `leaving` or `over`.
     phase: &'static str,
     link: String,
     /// For spectators, if they may watch.
@@ -96,6 +100,13 @@ pub struct Racer {
     unanswered: Option<(HostGone, Time)>,
     /// That the host drew this race's track more than once.
     redrawn: Option<String>,
+    /// In a league.
+    client: Option<Client>,
+    wishes: Wishes,
+    /// While it lacks the result.
+    lookup: Option<Lookup>,
+    /// For a league's race that this page was called to: the last second to start it in by this machine's clock, and when to stop waiting.
+    deadline: Option<(u64, Instant)>,
 }
 
 enum Phase {
@@ -106,13 +117,14 @@ enum Phase {
         notice: Option<Notice>,
         news: Option<String>,
     },
+    Queue(Queue),
     Racing(Box<Player<Watched>>, Live),
     Over,
 }
 
 #[wasm_bindgen]
 impl Racer {
-    /// Takes up where `locker` says that this player was.
+    /// Takes up where `locker` says that this player was. `wishes` are what it asks of a league, as JSON.
     // `hides` keeps the address from rivals. It is off since a relay adds to the round trip and costs its owner. Turn it
     // on among strangers. See `journal/ice.md`.
     // `is_traced` lets the race be checked afterwards. It is off since each settled state is then hashed, and the lines
@@ -124,6 +136,7 @@ impl Racer {
         has_bot: bool,
         is_traced: bool,
         hides: bool,
+        wishes: &str,
     ) -> Result<Racer, JsError> {
         let mut locker: Locker = serde_json::from_str(locker)?;
         locker.hides |= hides;
@@ -151,31 +164,36 @@ impl Racer {
             end: None,
             unanswered: None,
             redrawn: None,
+            client: locker.client()?,
+            wishes: serde_json::from_str(wishes)?,
+            lookup: None,
+            deadline: None,
             locker,
         };
         let Some(card) = racer.locker.card.clone() else {
             racer.again()?;
             return Ok(racer);
         };
-        if card.protocol() != PROTOCOL_VERSION {
+        if racer.locker.protocol() != PROTOCOL_VERSION {
             let summary = format!(
                 "That race is of version {} of the protocol, and this page is newer",
-                card.protocol()
+                racer.locker.protocol()
             );
             racer.scene.stage =
                 Stage::Over(Verdict { ranking: Vec::new(), summary, verified: false });
             return Ok(racer);
         }
-        if racer.is_host() {
+        if let Some(secret) = racer.locker.link().map(|it| it.secret).filter(|_| racer.is_host()) {
             racer.endpoint()?;
-            racer.room = Some(Room::resume(racer.locker.link.secret, &card, &racer.lot()));
+            racer.room = Some(Room::resume(secret, &card, &racer.lot()));
         }
         match (racer.locker.is_over, racer.locker.wants_more) {
             // A fresh life, which can rejoin the race but never start it.
             (false, _) => {
                 racer.race(card, random())?;
                 racer.is_back = true;
-                racer.doubt = (!racer.is_host()).then(|| Doubt::new(racer.lot()));
+                let is_guest = racer.locker.link().is_some() && !racer.is_host();
+                racer.doubt = is_guest.then(|| Doubt::new(racer.lot()));
             }
             (true, false) => {
                 racer.recall(&card)?;
@@ -190,7 +208,17 @@ impl Racer {
     pub fn poll(&mut self, start: bool) -> Result<(), JsError> {
         self.see_off_spectators();
         self.take_papers();
-        self.mind_the_lobby(&self.locker.link.clone(), start)
+        match self.locker.link().cloned() {
+            Some(link) => self.mind_the_lobby(&link, start),
+            None => self.look_up_the_result().and_then(|()| self.mind_the_queue()),
+        }
+    }
+
+    /// Keeps the player out of a league's queue while it is so.
+    pub fn set_away(&self, is_away: bool) {
+        if let Phase::Queue(queue) = &self.phase {
+            queue.set_away(is_away);
+        }
     }
 
     /// Stands in for the endpoint's timer, which a hidden tab slows, and for the frames of a leaver, whose vote may be needed.
@@ -203,6 +231,7 @@ impl Racer {
     /// One animation frame.
     pub fn frame(&mut self) -> Result<(), JsError> {
         if let Phase::Racing(player, live) = &mut self.phase {
+            let was_over = self.locker.is_over;
             let button = self.bot.as_mut().map_or(self.is_pressed, |bot| bot.button(now()));
             live.refresh(player, button, &mut self.scene)?;
             // Its rival alone is no quorum to let it in, so no wait is of use.
@@ -249,7 +278,19 @@ impl Racer {
                 self.locker.notes = notes(&self.scene, ranking, removed, has_times);
                 self.end.take_if(|_| has_times);
             }
-            let is_done = player.is_done();
+            let is_called_off = player.view().status == skidline_sync::Status::Lobby
+                && self.deadline.is_some_and(|(_, at)| at <= Instant::now());
+            if is_called_off {
+                (self.locker.is_over, self.scene.stage) =
+                    (true, Stage::Over(Verdict::called_off()));
+            }
+            // At once, since a tab may be closed at any time.
+            if let Some(client) = self.client.clone().filter(|_| self.locker.is_over && !was_over) {
+                client.report(player.roster().race(), player.summary());
+                let key = self.key.clone();
+                n0_future::task::spawn(async move { client.run_errands(&key).await });
+            }
+            let is_done = is_called_off || player.is_done();
             self.take_papers();
             if is_done {
                 self.phase = Phase::Over;
@@ -305,16 +346,28 @@ impl Racer {
         }
     }
 
-    /// Goes back to the lobby, once this race needs the tab no more.
+    /// Goes back to the lobby or the queue, once this race needs the tab no more.
     pub fn again(&mut self) -> Result<(), JsError> {
         let is_on_a_result = matches!(
             (&self.phase, &self.scene.stage),
             (Phase::Over, _) | (Phase::Lobby { .. }, Stage::Over(_))
         );
-        if is_on_a_result { self.gather(&self.locker.link.clone(), self.lot()) } else { Ok(()) }
+        match (self.locker.link(), &self.client) {
+            _ if !is_on_a_result => {}
+            (None, None) => {}
+            (Some(link), _) => self.gather(&link.clone(), self.lot())?,
+            (_, Some(client)) => {
+                let Locker { name, card, result, .. } = &self.locker;
+                let gave_up = card.as_ref().filter(|_| result.is_none()).map(|it| it.race.clone());
+                let entry = self.wishes.entry(label(name), gave_up)?;
+                self.wait_in(Phase::Queue(Queue::join(client, &self.key, entry)));
+                self.endpoint = None;
+            }
+        }
+        Ok(())
     }
 
-    /// Ends the race with a verified `result` from a rival, while the status is `lacks_result`.
+    /// Ends the race with a verified `result` from a rival or the league, while the status is `lacks_result`.
     pub fn take_result(&mut self, result: String) -> Result<(), JsError> {
         let Some(card) = self.locker.card.clone().filter(|_| self.lacks_result()) else {
             return Ok(());
@@ -376,7 +429,7 @@ impl Racer {
 
     /// What to show, as JSON.
     pub fn status(&self) -> Result<String, JsError> {
-        let link = self.locker.link.to_string();
+        let link = self.locker.link().map(ToString::to_string).unwrap_or_default();
         let is_host = self.is_host();
         let mut status =
             Status { link, is_host, frame: self.scene.race.frame().0, ..Status::default() };
@@ -384,6 +437,7 @@ impl Racer {
             (Phase::Lobby { notice, .. }, Stage::Lobby(_)) => {
                 self.show_the_lobby(notice, &mut status)
             }
+            (Phase::Queue(queue), _) => (status.phase, status.text) = ("queue", queue.text()),
             (_, Stage::Over(verdict)) => {
                 status.names =
                     verdict.ranking.iter().map(|&it| self.scene.names[it].clone()).collect();
@@ -417,7 +471,7 @@ impl Racer {
             Phase::Lobby { lot, .. } => lot.warning(),
             _ => self.redrawn.clone(),
         };
-        status.watch_link = self.locker.feed.map(|_| self.follow().to_string());
+        status.watch_link = self.locker.feed.and(self.follow()).map(|it| it.to_string());
         status.is_overdue =
             status.phase == "racing" && matches!(self.scene.stage, Stage::Overdue(_));
         status.is_lobby_open = self.company.as_ref().is_some_and(Company::is_lobby_open);
@@ -430,7 +484,7 @@ impl Racer {
 
 impl Racer {
     fn is_host(&self) -> bool {
-        self.locker.link.host == self.key.public()
+        self.locker.link().is_some_and(|it| it.host == self.key.public())
     }
 
     fn lacks_result(&self) -> bool {
@@ -439,13 +493,13 @@ impl Racer {
             && match &self.phase {
                 Phase::Racing(player, _) => self.locker.is_over || player.obstacle().is_some(),
                 Phase::Over => true,
-                Phase::Lobby { .. } => false,
+                Phase::Lobby { .. } | Phase::Queue(_) => false,
             }
     }
 
-    fn follow(&self) -> Follow {
-        let Link { page, introducer, secret, .. } = &self.locker.link;
-        Follow { player: self.key.public(), venue: Venue::beside(page, introducer, &secret.name()) }
+    fn follow(&self) -> Option<Follow> {
+        let venue = |it: &Link| Venue::beside(&it.page, &it.introducer, &it.secret.name());
+        Some(Follow { player: self.key.public(), venue: self.locker.link().map(venue)? })
     }
 
     fn see_off_spectators(&mut self) {
@@ -461,8 +515,9 @@ impl Racer {
 
     /// After its race a guest stays linked only while the host is, so that an open tab keeps no introducer waiting.
     fn hang_up(&mut self) {
-        let has_a_host = self.company.is_some()
-            && self.endpoint.as_ref().is_some_and(|it| it.is_linked(&self.locker.link.host));
+        let host = self.locker.link().map(|it| it.host).filter(|_| self.company.is_some());
+        let has_a_host =
+            self.endpoint.as_ref().zip(host).is_some_and(|(it, host)| it.is_linked(&host));
         if matches!(self.phase, Phase::Over)
             && self.herald.is_none()
             && self.room.is_none()
@@ -475,7 +530,7 @@ impl Racer {
 
     fn wait_in(&mut self, phase: Phase) {
         self.take_papers();
-        (self.herald, self.doubt) = (None, None);
+        (self.herald, self.doubt, self.deadline) = (None, None, None);
         (self.phase, self.unanswered) = (phase, None);
         self.show_waiting();
     }
@@ -483,6 +538,35 @@ impl Racer {
     fn show_waiting(&mut self) {
         self.locker.wants_more = true;
         (self.scene.stage, self.scene.prompt) = (Stage::Lobby(Vec::new()), String::new());
+    }
+
+    fn look_up_the_result(&mut self) -> Result<(), JsError> {
+        let (true, Some(client), Some(card)) =
+            (self.lacks_result(), &self.client, &self.locker.card)
+        else {
+            self.lookup = None;
+            return Ok(());
+        };
+        if self.lookup.is_none() {
+            self.lookup = Some(Lookup::begin(client.clone(), self.locker.roster()?, card.seconds));
+        }
+        self.lookup.as_mut().and_then(Lookup::poll).map_or(Ok(()), |it| self.take_result(it))
+    }
+
+    fn mind_the_queue(&mut self) -> Result<(), JsError> {
+        let (Phase::Queue(queue), Organiser::League(league)) =
+            (&mut self.phase, &mut self.locker.organiser)
+        else {
+            return Ok(());
+        };
+        match queue.poll() {
+            None => Ok(()),
+            Some(Err(it)) => self.turn_back(format!("There is no next race, since {it}"), it),
+            Some(Ok(Called { signed, card, life, deadline })) => {
+                (league.call, self.deadline) = (Some(signed), Some(deadline));
+                self.race(card, life)
+            }
+        }
     }
 
     /// A record can come before the ending, and a proof after it, in a hidden tab too.
@@ -501,7 +585,10 @@ impl Racer {
         self.set_scene(&card)?;
         self.locker.proof.take_if(|_| self.locker.card.as_ref() != Some(&card));
         self.locker.card = Some(card.clone());
-        let (game, setup) = (Watched::new(card.game()), self.locker.setup(life)?);
+        let (game, mut setup) = (Watched::new(card.game()), self.locker.setup(life)?);
+        if let Some((start_by, _)) = self.deadline {
+            setup.roster = setup.roster.with_start_by(start_by);
+        }
         let mut player = Player::start(game, setup, &self.endpoint()?)?;
         if self.is_traced {
             player
@@ -520,7 +607,7 @@ impl Racer {
     /// A feed that can't be opened is no reason not to race.
     fn open_booth(&self, card: &Card) -> Option<Booth> {
         let (venue, hold_back) =
-            (self.follow().venue, Duration::from_secs(self.locker.feed?.into()));
+            (self.follow()?.venue, Duration::from_secs(self.locker.feed?.into()));
         Booth::open(self.key.clone(), &card.roster().ok()?, &venue, hold_back, card.names().0).ok()
     }
 

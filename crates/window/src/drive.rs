@@ -67,7 +67,7 @@ pub fn drive(
             let _the_missing_are_back = player.finish_unranked();
         }
         live.refresh(&mut player, driver.button(), scene)?;
-        scene.unsaved = player.unsaved().into();
+        (scene.unsaved, scene.summary) = (player.unsaved().into(), player.summary());
         if player.view().status == Status::Lobby
             && scene.called_off_at.is_some_and(|it| it <= Instant::now())
         {
@@ -86,7 +86,7 @@ fn see_out(mut player: Player<Watched>, scene: &mut Scene) -> io::Result<()> {
         skidline_terminal::explain_stay();
     }
     player.close()?;
-    scene.unsaved = player.unsaved().into();
+    (scene.unsaved, scene.summary) = (player.unsaved().into(), player.summary());
     let ending = player.ending().unwrap_or(&Ending::Left);
     scene.stage = Stage::Over(Verdict::of_ending(ending, player.roster(), &scene.names));
     Ok(())

@@ -6,7 +6,7 @@ use skidline_kart::{Race, Skidline};
 use skidline_sync::LineStats;
 use skidline_sync::{
     Change, Ending, FRAMES_PER_SECOND, Frame, Game, Holdup, Obstacle, Outcome, PerSeat, RaceResult,
-    Roster, Seat, Seats, Why,
+    Roster, Seat, Seats, Summary, Why,
 };
 
 /// One picture's worth of a race.
@@ -30,6 +30,8 @@ pub struct Scene {
     pub news: Vec<(Frame, String)>,
     /// How the network is doing, in a live race.
     pub readout: Option<Readout>,
+    /// How the race has gone so far.
+    pub summary: Summary,
     /// What the disk has not taken.
     #[cfg(not(target_arch = "wasm32"))]
     pub unsaved: Vec<skidline_net::Unsaved>,
@@ -111,6 +113,7 @@ impl Scene {
             lagged: PerSeat::default(),
             news: Vec::new(),
             readout: None,
+            summary: Summary::default(),
             #[cfg(not(target_arch = "wasm32"))]
             unsaved: Vec::new(),
             stage: Stage::Racing,

@@ -52,7 +52,7 @@ def parse_arguments():
     parser.add_argument("skidline", type=Path, nargs="?")
     parser.add_argument("--short", action="store_true", help="run CI's mix")
     parser.add_argument("--only", default="", metavar="REGEX", help="run the cases with this in their name")
-    parser.add_argument("--online", action="store_true", help="run the cases over iroh. Needs root")
+    parser.add_argument("--online", action="store_true", help="run the cases over iroh, ICE and TURN. Needs root")
     parser.add_argument("--races", type=int, default=1, help="of each case")
     parser.add_argument("--seed", type=int, default=1, help="of each case's first race")
     parser.add_argument("--input-delay", type=int, help="in frames, in place of 6")

@@ -1,4 +1,4 @@
-"""The blows of cases/crashes.py against `skidline join`, over iroh: tools/rig/run --online ...
+"""The blows of cases/crashes.py against `skidline join`, over iroh, ICE and TURN: tools/rig/run --online ...
 
 Each player has a home behind real NAT, as in .ci/nat. This process is alone in its namespaces, with no way out, and
 all that it starts ends with it. It leaves the folder as race.py does, for the same judge.
@@ -37,7 +37,7 @@ class OnlineRace(Race):
     def set_up(self):
         case, homes = self.case, ROOT / ".ci/homes"
         script = [f"source {homes}/networks.sh", f"source {homes}/players.sh", "mount -t tmpfs tmpfs /run"]
-        script += ["internet"]
+        script += ["internet_with_turn" if case.way in ("ice", "turn") else "internet"]
         script += [f"home {1 + s} {case.rng.choice(['cone', 'cone', 'symmetric'])}" for s in self.seats]
         names = dict(prefix="rig", world="world", dir=self.folder, RELAY_IP=SERVER)
         names["relay"] = ROOT / "target/tools/bin/iroh-relay"
@@ -54,8 +54,11 @@ class OnlineRace(Race):
                 self.listen(0.1)
         else:
             self.words = ["join", "--league", f"http://{SERVER}:8420", "--league-cert", "relay.pem"]
-            self.words += by_iroh
+            self.words += dict(iroh=by_iroh, ice=[], turn=["--relay-only"])[case.way]
+            relays = [f"--relay=r{n}=turn:turn{n}.test:3478,turns:turn{n}.test:443" for n in (2, 3)]
             league = ["../skidline", "league", f"--listen={SERVER}:8420", "--fewest", case.n, *sizes]
+            if case.way != "iroh":
+                league += [*relays, "--relay-secret", (self.folder / "secret").read_text().strip()]
             self.league = subprocess.Popen(inside("net", *league), cwd=self.folder, stdout=subprocess.PIPE)
             assert self.league.stdout.readline(), "the league did not start"
         for s in self.case.others(self.peers):

@@ -73,6 +73,28 @@ namespace Skidline
             public byte Trace;
         }
 
+        public struct LeagueOptions
+        {
+            public byte* Url;
+            public byte* LeagueKey;
+            public byte* DataPath;
+            public byte* Build;
+            public byte* Certificate;
+            public byte HideAddress;
+            public byte Trace;
+        }
+
+        public struct Entry
+        {
+            public byte* Name;
+            public byte* Mode;
+            public byte* Region;
+            public byte* Token;
+            public byte* FriendsCode;
+            public byte Friends;
+            public byte GoesFar;
+        }
+
         /// <summary>An array of C strings, until it is disposed of.</summary>
         public sealed class Texts : IDisposable
         {
@@ -223,5 +245,26 @@ namespace Skidline
         public static extern Code skidline_party_score(ulong party, ulong peer);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_party_free(ulong party);
+
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_league_open_v3")]
+        public static extern Code skidline_league_open(LeagueOptions* options, out ulong league);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_league_queue_v3")]
+        public static extern Code skidline_league_queue(ulong league, Entry* entry);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_leave_queue(ulong league);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_league_poll_v3")]
+        public static extern Code skidline_league_poll(ulong league, Bulletin* news);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_player(ulong league, byte* hex);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_league_call_v3")]
+        public static extern Code skidline_league_call(ulong league, Call* call);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_league_seats_v3")]
+        public static extern Code skidline_league_seats(ulong league, void* items, UIntPtr room, out UIntPtr count);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_league_race_v3")]
+        public static extern Code skidline_league_race(ulong league, Game* game, Config* config, out ulong peer);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_close(ulong league);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_league_free(ulong league);
     }
 }

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use skidline_league_client::{RaceState, paper_id, unix_ms};
+use skidline_league_client::{Board, RaceState, paper_id, unix_ms};
 use skidline_sync::{Bytes, PublicKey, RaceResult, Seats};
 use sqlx::AnyConnection;
 
@@ -22,11 +22,11 @@ use super::book::Book;
 use super::copies;
 use super::verdict::{Gist, blame, cheaters, judge};
 use crate::batch::By;
-use crate::database::{Connection, Database, Transaction, json, list};
+use crate::database::{Connection, Database, Transaction, json, list, overwrite};
 use crate::metrics::Metrics;
 use crate::rating::{Change, Fate, Form, Note, rate};
 use crate::refusal::Refusal;
-use crate::tables::{Handout, Name, Paper, Placing, Player, Race, Stamp, face};
+use crate::tables::{Handout, Name, Paper, Placing, Placings, Player, Race, Stamp, face, packed};
 use crate::uptime::Uptime;
 
 /// Liars who hold a quorum could sign any number. Beyond these, one is kept only if it has news, or is the first further copy that its seat brings.
@@ -35,16 +35,12 @@ const MOST_RESULTS: usize = 3;
 const MOST_RECORDS: usize = 4;
 /// How long the hearing of a race that can't be rated is put off, so that it is not first in line for ever.
 const PUT_OFF_MS: i64 = 60_000;
-/// The rivals of about eight races.
-const RIVALS_KEPT: usize = 56;
 const NO_SHOW_BAR_MS: i64 = 60_000;
 const CHEAT_BAR_MS: i64 = 24 * 3_600_000;
 
 pub struct Filing {
     pub race: String,
     pub motion: Motion,
-    /// For rows that another copy holds.
-    pub waits: bool,
     /// What its motion comes to, if it was [`Filed::Long`].
     pub draft: Option<Box<long::Draft>>,
 }
@@ -70,18 +66,21 @@ impl Motion {
 
 pub enum Filed {
     /// The race as it then is.
-    Done(Race),
-    /// Another copy held the race or one of its players, or the batch had no room.
+    Done(Box<Race>),
+    /// Another copy held the race or one of its players, a player had no row yet, or the batch had no room.
     Busy,
     /// The race's papers take too long to judge in a transaction, so it needs a draft.
     Long,
     Refused(Refusal),
 }
 
+/// The locked players of one board.
+type Players = BTreeMap<PublicKey, Player>;
+
 /// A race, and what is to be done with it.
 pub struct Case {
     race: Race,
-    /// The length of the papers that the database has of it.
+    /// The length of the papers that the database has of it, or a little more.
     kept_bytes: usize,
     /// In seat order.
     keys: Vec<PublicKey>,
@@ -91,7 +90,7 @@ pub struct Case {
     /// Of the papers that are yet to be saved.
     new_slots: BTreeSet<String>,
     /// What it has done to its players so far.
-    placings: Vec<Placing>,
+    placings: Option<Placings>,
     /// Whether a receipt is due that the race's folio may not cover.
     is_to_stamp: bool,
     is_to_rate: bool,
@@ -106,8 +105,8 @@ pub struct Case {
     fault: Option<anyhow::Error>,
 }
 
-/// It waits for rows that another copy holds only if a filing says so. Or else a few busy players, who are in every batch,
-/// would have all copies count one after another.
+/// It waits for no row that another copy holds. Or else a few busy players, who are in every batch, would have all copies
+/// count one after another.
 pub async fn file(
     database: Database,
     mut filings: Vec<Filing>,
@@ -115,11 +114,9 @@ pub async fn file(
     book: Book,
     metrics: Metrics,
 ) -> Result<Vec<Filed>> {
-    let lock =
-        if filings.iter().any(|it| it.waits) { "FOR UPDATE" } else { "FOR UPDATE SKIP LOCKED" };
     let mut transaction = database.begin().await?;
     let races = Vec::from_iter(filings.iter().map(|it| &it.race[..]));
-    let mut cases = open(&mut transaction, &races, lock).await?;
+    let mut cases = open(&mut transaction, &races, " FOR UPDATE SKIP LOCKED").await?;
     let mut answers = long::admit(&mut filings, &mut cases);
     read_pasts(&mut transaction, &mut cases).await?;
     let now = unix_ms();
@@ -129,13 +126,14 @@ pub async fn file(
         }
     }
     cases.values_mut().for_each(|it| it.conclude(now));
-    let keys = cases.values().filter(|it| it.is_to_rate).flat_map(|it| it.keys.clone()).collect();
-    let mut players = lock_players(&mut transaction, keys, lock).await?;
-    cases.retain(|_, it| !it.is_to_rate || it.keys.iter().all(|key| players.contains_key(key)));
+    let (mut boards, missing) = lock_players(&mut transaction, &cases).await?;
+    cases.retain(|_, it| {
+        !it.is_to_rate || it.keys.iter().all(|key| boards[&it.race.board].contains_key(key))
+    });
     let handouts = handouts(&mut transaction, &cases).await?;
-    let latest = latest_races(&mut transaction, &cases).await?;
 
-    let old_names = BTreeMap::from_iter(players.values().map(|it| (it.key, it.name.clone())));
+    // Each player that is rated, with the name that the search has for it.
+    let mut old_names = BTreeMap::new();
     let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
     let folio = match cases.values().any(Case::is_to_save) {
         true => Some(book.turn(&mut transaction).await?),
@@ -143,8 +141,13 @@ pub async fn file(
     };
     for case in cases.values_mut().filter(|it| it.is_to_save()) {
         if case.is_to_rate {
-            match case.rate(&mut players, (&handouts, &latest), now) {
-                Ok(rated) => placings.extend(rated),
+            let board = &case.race.board;
+            let players = boards.entry(board.clone()).or_default();
+            for key in &case.keys {
+                old_names.entry((board.clone(), *key)).or_insert_with(|| players[key].name.clone());
+            }
+            match case.rate(players, &handouts, now) {
+                Ok(rated) => placings.push(rated),
                 Err(fault) => {
                     case.fault = Some(fault);
                     continue;
@@ -154,17 +157,21 @@ pub async fn file(
         let (result, (signers, votes)) = (case.race.result, std::mem::take(&mut case.signed));
         case.race.folio = folio.map(|folio| Stamp { folio, result, signers, votes });
         papers.extend(case.papers.drain(..).filter(|it| case.new_slots.contains(&it.slot)));
-        races.push(case.race.clone());
+        // Its roster stays as it is.
+        races.push(Race { roster: String::new(), ..case.race.clone() });
     }
-    let rated = BTreeSet::from_iter(placings.iter().map(|it| it.key));
-    let rated = Vec::from_iter(rated.iter().filter_map(|key| players.remove(key)));
-    let renamed = rated.iter().filter(|it| old_names.get(&it.key) != Some(&it.name));
-    let names = renamed.map(Name::of);
+    let (mut rated, mut names) = (Vec::new(), Vec::new());
+    for ((board, key), name) in old_names {
+        let player = boards.get_mut(&board).and_then(|it| it.remove(&key));
+        names.extend(player.iter().filter(|it| it.name != name).map(Name::of));
+        rated.extend(player);
+    }
     transaction.put(&rated).await?;
-    transaction.insert::<_, Value>(&Vec::from_iter(names), "NOTHING").await?;
+    transaction.insert::<_, Value>(&names, "NOTHING").await?;
     transaction.put(&papers).await?;
     transaction.put(&placings).await?;
-    transaction.put(&races).await?;
+    let changes = overwrite(["state", "result", "since", "due", "lost", "folio"].into_iter());
+    transaction.insert::<_, Value>(&races, &changes).await?;
     let failed = Vec::from_iter(cases.iter().filter(|it| it.1.fault.is_some()).map(|it| it.0));
     if !failed.is_empty() {
         let sql =
@@ -182,12 +189,15 @@ pub async fn file(
             metrics.rated.get_or_create(&[("state", state)]).inc();
         }
     }
+    if !missing.is_empty() {
+        enrol(&database, missing).await?;
+    }
     let answer = |(filing, answer): (&Filing, _)| match (cases.get(&filing.race), answer) {
         (_, Some(put_off @ (Filed::Busy | Filed::Long))) => put_off,
         (None, _) => Filed::Busy,
         (Some(Case { fault: Some(_), .. }), _) => Filed::Refused(Refusal::Unavailable),
         (Some(_), Some(refusal)) => refusal,
-        (Some(case), None) => Filed::Done(case.race.clone()),
+        (Some(case), None) => Filed::Done(case.race.clone().into()),
     };
     Ok(filings.iter().zip(answers).map(answer).collect())
 }
@@ -203,12 +213,14 @@ async fn open(
         race: String,
         bytes: usize,
     }
-    let sql = format!("SELECT * FROM races WHERE id IN LIST($1) ORDER BY id {lock}");
+    let sql = format!("SELECT * FROM races WHERE id IN LIST($1) ORDER BY id{lock}");
     let races: Vec<Race> = connection.select(&sql, [list(races)]).await?;
     let mut cases = BTreeMap::from_iter(races.into_iter().map(|it| (it.id.clone(), Case::of(it))));
     if let Some(known) = with_a_past(&cases) {
-        let sql = "SELECT race, SUM(octet_length(file)) AS bytes FROM papers WHERE race IN LIST($1) GROUP BY race";
-        for Kept { race, bytes } in connection.select(sql, [known]).await? {
+        // One that is packed may stand for the longest that is.
+        let sql = "SELECT race, CAST(SUM(CASE WHEN octet_length(file) > $2 THEN octet_length(file) ELSE $2 END) AS BIGINT) AS bytes
+            FROM papers WHERE race IN LIST($1) GROUP BY race";
+        for Kept { race, bytes } in connection.select(sql, [known, packed::LONGEST.into()]).await? {
             cases.get_mut(&race).context("a stray row")?.kept_bytes = bytes;
         }
     }
@@ -221,10 +233,12 @@ async fn read_pasts(
 ) -> Result<()> {
     let Some(known) = with_a_past(cases) else { return Ok(()) };
     let sql = "SELECT * FROM papers WHERE race IN LIST($1)";
-    share_out(connection.select(sql, [known.clone()]).await?, cases, |it| &mut it.papers)?;
+    share_out(connection.select(sql, [known.clone()]).await?, cases, |it, row| {
+        it.papers.push(row)
+    })?;
     let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
-    share_out(connection.select(sql, [known]).await?, cases, |it| &mut it.placings)?;
-    let has_placed = |it: &Case| it.placings.iter().any(|it| it.change.place.is_some());
+    share_out(connection.select(sql, [known]).await?, cases, |it, row| it.placings = Some(row))?;
+    let has_placed = |it: &Case| it.placings().iter().any(|it| it.change.place.is_some());
     for case in cases.values_mut().filter(|it| !it.is_concluded && has_placed(it)) {
         case.old_papers.clone_from(&case.papers);
     }
@@ -242,12 +256,12 @@ fn with_a_past(cases: &BTreeMap<String, Case>) -> Option<Value> {
 fn share_out<T: DeserializeOwned>(
     rows: Vec<Value>,
     cases: &mut BTreeMap<String, Case>,
-    list: impl Fn(&mut Case) -> &mut Vec<T>,
+    give: impl Fn(&mut Case, T),
 ) -> Result<()> {
     for row in rows {
         let case = row["race"].as_str().and_then(|it| cases.get_mut(it)).context("a stray row")?;
         match serde_json::from_value(row) {
-            Ok(row) => list(case).push(row),
+            Ok(row) => give(case, row),
             Err(fault) => case.fault = Some(fault.into()),
         }
     }
@@ -268,47 +282,43 @@ async fn handouts(
     transaction.select("SELECT * FROM handouts WHERE race IN LIST($1)", [list(races)]).await
 }
 
-/// For the players who have been rated in a race newer than one of these, the newest. That has given them their name.
-async fn latest_races(
-    transaction: &mut Transaction,
-    cases: &BTreeMap<String, Case>,
-) -> Result<BTreeMap<PublicKey, String>> {
-    #[derive(Deserialize)]
-    struct Latest {
-        key: PublicKey,
-        race: String,
-    }
-    let new = cases.values().filter(|it| it.is_to_rate && it.placings.is_empty());
-    let Some(oldest) = new.clone().next() else { return Ok(BTreeMap::new()) };
-    let sql = "SELECT key, MAX(race) AS race FROM placings WHERE key IN LIST($1) AND race > $2 GROUP BY key";
-    let parameters = [list(new.flat_map(|it| &it.keys)), oldest.race.id.as_str().into()];
-    let latest = transaction.select::<Latest>(sql, parameters).await?;
-    Ok(latest.into_iter().map(|it| (it.key, it.race)).collect())
-}
-
-/// Only a row can be locked, so new players get theirs first.
+/// The players of the races that are to be rated, and those that are held or have no row.
 async fn lock_players(
     transaction: &mut Transaction,
-    keys: BTreeSet<PublicKey>,
-    lock: &str,
-) -> Result<BTreeMap<PublicKey, Player>> {
+    cases: &BTreeMap<String, Case>,
+) -> Result<(BTreeMap<Board, Players>, BTreeMap<Board, BTreeSet<PublicKey>>)> {
+    let (mut locked, mut wanted) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    for case in cases.values().filter(|it| it.is_to_rate) {
+        wanted.entry(case.race.board.clone()).or_default().extend(case.keys.iter().copied());
+    }
+    for (board, keys) in &mut wanted {
+        let sql = format!("SELECT * FROM {} FOR UPDATE SKIP LOCKED", Player::AMONG);
+        let players: Vec<Player> = transaction.select(&sql, Player::among(&*keys, board)).await?;
+        players.iter().for_each(|it| _ = keys.remove(&it.key));
+        locked.insert(board.clone(), players.into_iter().map(|it| (it.key, it)).collect());
+    }
+    wanted.retain(|_, keys| !keys.is_empty());
+    Ok((locked, wanted))
+}
+
+/// Only a row can be locked, so new players get theirs, and their races count with the next batch.
+/// It is in no transaction, or other copies would wait to insert the same.
+async fn enrol(database: &Database, boards: BTreeMap<Board, BTreeSet<PublicKey>>) -> Result<()> {
     #[derive(Deserialize)]
     struct Known {
         key: PublicKey,
     }
-    if keys.is_empty() {
-        return Ok(BTreeMap::new());
+    let mut connection = database.connect().await?;
+    for (board, mut keys) in boards {
+        // An insert would wait for a row that is being changed, even to do nothing.
+        let sql = format!("SELECT key FROM {}", Player::AMONG);
+        for known in connection.select::<Known>(&sql, Player::among(&keys, &board)).await? {
+            keys.remove(&known.key);
+        }
+        let new = Vec::from_iter(keys.into_iter().map(|key| Player::new(board.clone(), key)));
+        connection.insert::<_, Value>(&new, "NOTHING").await?;
     }
-    // An insert would wait for a row that is being changed, even to do nothing.
-    let sql = "SELECT key FROM players WHERE key IN LIST($1)";
-    let known = transaction.select::<Known>(sql, [list(&keys)]).await?;
-    let new = &keys - &known.into_iter().map(|it| it.key).collect();
-    transaction
-        .insert::<_, Value>(&Vec::from_iter(new.into_iter().map(Player::new)), "NOTHING")
-        .await?;
-    let sql = format!("SELECT * FROM players WHERE key IN LIST($1) ORDER BY key {lock}");
-    let players: Vec<Player> = transaction.select(&sql, [list(&keys)]).await?;
-    Ok(players.into_iter().map(|it| (it.key, it)).collect())
+    Ok(())
 }
 
 impl Case {
@@ -385,9 +395,13 @@ impl Case {
         Ok(())
     }
 
+    /// In seat order, or empty if it has never been rated.
+    fn placings(&self) -> &[Placing] {
+        self.placings.as_ref().map_or(&[], |it| &it.seats)
+    }
+
     fn rated_by(&self) -> Option<Vec<Fate>> {
-        let placing = |key| self.placings.iter().find(|it| it.key == key);
-        self.keys.iter().map(|&it| placing(it).map(Placing::fate)).collect()
+        Some(self.placings.as_ref()?.seats.iter().map(Placing::fate).collect())
     }
 
     fn is_counted(&self, paper: &Paper) -> bool {
@@ -545,14 +559,9 @@ impl Case {
     }
 
     /// If it fails, it has changed none of `players`.
-    fn rate(
-        &self,
-        players: &mut BTreeMap<PublicKey, Player>,
-        (handouts, latest): (&[Handout], &BTreeMap<PublicKey, String>),
-        now: i64,
-    ) -> Result<Vec<Placing>> {
+    fn rate(&self, players: &mut Players, handouts: &[Handout], now: i64) -> Result<Placings> {
         let (keys, state, fates) = (&self.keys, self.race.state, &self.fates);
-        let earlier = |key: &PublicKey| self.placings.iter().find(|it| it.key == *key);
+        let earlier = |key: &PublicKey| self.placings().get(keys.iter().position(|it| it == key)?);
         let form = |key| earlier(key).map(|it| it.before).or(players.get(key).map(|it| it.form));
         let forms: Option<Vec<_>> = keys.iter().map(form).collect();
         let forms =
@@ -563,7 +572,9 @@ impl Case {
             .is_some_and(|was| was.iter().zip(fates).all(|(was, is)| was.order() == is.order()));
         ensure!(fates.len() == keys.len() && self.race.names.len() == keys.len(), "seats differ");
 
-        let (mut placings, mut rated) = (Vec::new(), Vec::new());
+        let told = Handout::seats(handouts, &self.race.id, false);
+        let mut steps = self.placings.as_ref().map_or(Vec::new(), |it| it.earlier.clone());
+        let (mut seats, mut rated) = (Vec::new(), Vec::new());
         for (seat, change) in rate(&forms, fates).into_iter().enumerate() {
             ensure!(change.is_finite(), "it would change seat {seat} by {change:?}");
             let (key, fate, note) = (keys[seat], fates[seat], fates[seat].note);
@@ -585,7 +596,7 @@ impl Case {
             before.undone += player.form.undone - undone;
             player.score = player.form.score();
             let is_new_note = earlier(&key).is_none_or(|it| it.note != note);
-            let was_told = || handouts.iter().any(|it| it.race == self.race.id && it.key == key);
+            let was_told = || told.iter().any(|it| it.index() == seat);
             player.barred_until = player.barred_until.max(match note {
                 // Only a result proves that a seat never came: a record may leave out that it was let in.
                 Note::NoShow if self.is_to_judge && state != RaceState::Abandoned && was_told() => {
@@ -594,26 +605,22 @@ impl Case {
                 Note::Cheated if is_new_note => now + CHEAT_BAR_MS,
                 _ => 0,
             });
-            if self.placings.is_empty() {
-                if latest.get(&key).is_none_or(|it| *it < self.race.id) {
-                    player.name.clone_from(&self.race.names[seat]);
-                }
+            if self.placings.is_none() {
+                steps.push(player.enter(&self.race, seat));
                 player.met.extend(keys.iter().filter(|&&it| it != key).map(face));
-                player.met.drain(..player.met.len().saturating_sub(RIVALS_KEPT));
+                player.met.drain(..player.met.len().saturating_sub(Player::RIVALS_KEPT));
             }
-            placings.push(Placing {
-                race: self.race.id.clone(),
-                key,
+            let is_more_than_a_place =
+                fate.team.is_some() || fate.pairs.is_some() || fate.is_cut_short;
+            seats.push(Placing {
                 note,
                 before,
                 change,
-                fate: (fate.team.is_some() || fate.pairs.is_some() || fate.is_cut_short)
-                    .then_some(fate),
-                at: now,
+                fate: is_more_than_a_place.then_some(fate),
             });
             rated.push((key, player));
         }
         players.extend(rated);
-        Ok(placings)
+        Ok(Placings { race: self.race.id.clone(), earlier: steps, seats, at: now })
     }
 }

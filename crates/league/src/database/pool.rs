@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use sqlx::AnyPool;
+use sqlx::any::AnyConnectOptions;
 
 /// Longer than any work may keep a connection.
 const STUCK: Duration = Duration::from_secs(15);
@@ -35,6 +36,12 @@ impl Pool {
             (*pool, *dry_since) = (fresh, None);
         }
         taken
+    }
+
+    /// It keeps no connection to the last server, which may have gone silent.
+    pub fn move_to(&self, server: &AnyConnectOptions) {
+        let (pool, dry_since) = &mut *self.lock();
+        (*pool, *dry_since) = (pool.options().clone().connect_lazy_with(server.clone()), None);
     }
 
     fn lock(&self) -> MutexGuard<'_, (AnyPool, Option<Instant>)> {

@@ -7,6 +7,8 @@ use std::time::Instant;
 
 use serde_json::Value;
 
+use crate::refusal::Refusal;
+
 /// They are a second or more apart. So they outlast any other copy's round of hearings that began before the first.
 const REVIEWS: u32 = 12;
 
@@ -64,6 +66,12 @@ impl Servers {
             let first = run.map_or(began, |it| it.start.min(began));
             (seen.refused, seen.reviews) = (Some(first..now), REVIEWS);
         }
+    }
+
+    /// The answer for a player whom this copy has no room for. It may have brought a paper, so that is an outage too.
+    pub fn turn_away(&self) -> Refusal {
+        self.handle_failure(Some(Instant::now()));
+        Refusal::Unavailable
     }
 
     /// That batch was for `/health`.

@@ -9,10 +9,9 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router, routing};
 use serde::Deserialize;
 use skidline_league_client::{
-    About, Call, Entry, KeptPaper, Leaderboard, Link, Lost, MOST_RECEIPTS, PlayerPage, Problem,
-    RacePage, Reached, Receipt, Signed, Wait, proof_id, unix_ms,
+    About, Board, Call, Done, Entry, Errands, KeptPaper, Leaderboard, Link, Lost, MOST_RECEIPTS,
+    PlayerPage, Problem, RacePage, Reached, Receipt, Signed, Wait, WithErrands, proof_id, unix_ms,
 };
-use skidline_sync::PROTOCOL_VERSION;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
 use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
@@ -23,7 +22,7 @@ use super::{Shared, race_id};
 use crate::board::{self, Cursor};
 use crate::queue::{self, Answer};
 use crate::refusal::Refusal;
-use crate::{League, losses, tables};
+use crate::{League, losses, modes, tables};
 
 const JSON: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/json")];
 const SIGNING: &str = "`Skidline KEY.TIME.NONCE.SIGNATURE`: the player's key, the league's time in milliseconds, 8 random bytes, \
@@ -36,7 +35,7 @@ const SIGNING: &str = "`Skidline KEY.TIME.NONCE.SIGNATURE`: the player's key, th
         title = "Skidline league",
         description = "Any request may be answered 429 or 503, and may then be made again."
     ),
-    components(schemas(Call, Receipt))
+    components(schemas(Call, Receipt, Errands, Done))
 )]
 struct Description;
 
@@ -44,10 +43,12 @@ pub fn router() -> Router<Arc<League>> {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(about))
         .routes(routes!(enter, leave))
+        .routes(routes!(run_errands))
         .routes(routes!(hand_in_result, result))
         .routes(routes!(hand_in_abandonment))
         .routes(routes!(hand_in_proof))
         .routes(routes!(folios))
+        .routes(routes!(recent_folios))
         .routes(routes!(check_receipts))
         .routes(routes!(recall))
         .routes(routes!(offer_link))
@@ -69,13 +70,13 @@ pub fn router() -> Router<Arc<League>> {
     router.route("/openapi.json", routing::get(async move || (JSON, description)))
 }
 
-/// The league's key, clock and protocol.
+/// The league's key, clock, protocol, relays, modes and seasons.
 #[utoipa::path(get, path = "/v1/league", responses((status = 200, body = About)))]
 async fn about(State(league): Shared) -> Json<About> {
-    Json(About { key: league.public_key(), time: unix_ms(), protocol: Some(PROTOCOL_VERSION) })
+    Json(league.about())
 }
 
-/// Joins the queue or stays in it, and waits up to 3 s for a race.
+/// Joins the queue or stays in it, and waits up to 3 s for a race. The entry may have `errands`, and the answer then has their `Done`.
 #[utoipa::path(post, path = "/v1/queue", security(("player" = [])), request_body = Entry, responses(
     (status = 200, description = "Its text is a `Call`", body = Signed),
     (status = 202, body = Wait),
@@ -86,15 +87,37 @@ async fn enter(
     Extension(from): Extension<IpAddr>,
     request: ByPlayer,
 ) -> Result<Response, Refusal> {
-    let mut entry: Entry = request.read()?;
-    queue::check(&entry)?;
-    entry.name = league.accounts.admit(&request.key, &entry).await?;
-    Ok(match league.queue.enter(request.key, request.signed_at, entry, from).await? {
-        Answer::Called(signed) => (JSON, signed).into_response(),
+    let WithErrands::<Entry, Errands> { main: mut entry, errands } = request.read()?;
+    queue::check(&entry, league.settings.mode(entry.mode.as_deref())?.seats.into())?;
+    league.builds.admit(&entry.build)?;
+    league.settings.relays.admit(&entry)?;
+    league.count_timings(&entry);
+    let seats = league.seats_of(&entry);
+    let entering = async {
+        entry.name = league.accounts.admit(&request.key, &entry).await?;
+        league.queue.enter(request.key, request.signed_at, entry, from).await
+    };
+    let (answer, errands) = league.run_errands(&request.key, errands, entering).await?;
+    Ok(match answer {
+        Answer::Called(signed) => {
+            let main: Signed = serde_json::from_str(&signed).or(Err(Refusal::Unavailable))?;
+            seats.inc();
+            Json(WithErrands { main, errands }).into_response()
+        }
         Answer::Waiting { since } => {
-            (StatusCode::ACCEPTED, Json(Wait { waited_ms: unix_ms() - since })).into_response()
+            let main = Wait { waited_ms: unix_ms() - since };
+            (StatusCode::ACCEPTED, Json(WithErrands { main, errands })).into_response()
         }
     })
+}
+
+/// Does the `errands` of a player who is not asking for a race. The answer's `errands` are a `Done`.
+#[utoipa::path(post, path = "/v1/errands", security(("player" = [])), request_body = Object,
+    responses((status = 200, body = Object), (status = "4XX", body = Problem)))]
+async fn run_errands(State(league): Shared, request: ByPlayer) -> Result<Response, Refusal> {
+    let WithErrands { main: (), errands } = request.read()?;
+    let (main, errands) = league.run_errands(&request.key, errands, async { Ok(()) }).await?;
+    Ok(Json(WithErrands { main, errands }).into_response())
 }
 
 /// Leaves the queue, unless the player has been called to a race.
@@ -103,8 +126,7 @@ async fn enter(
     (status = "4XX", body = Problem),
 ))]
 async fn leave(State(league): Shared, request: ByPlayer) -> Result<StatusCode, Refusal> {
-    let is_out =
-        league.fetch(queue::leave(&league.database, request.key, request.signed_at)).await?;
+    let is_out = league.queue.leave(request.key, request.signed_at).await?;
     is_out.then_some(StatusCode::NO_CONTENT).ok_or(Refusal::Called)
 }
 
@@ -119,9 +141,9 @@ async fn hand_in_result(
     Path(race): Path<String>,
     request: ByPlayer<LONG>,
 ) -> Result<Json<Signed>, Refusal> {
-    let receipt =
+    let (receipt, _) =
         league.counter.take_result(&race_id(race)?, &request.key, request.read()?).await?;
-    Ok(Json(Signed::seal(&league.key, &receipt)))
+    Ok(Json(league.seal(&receipt)))
 }
 
 /// Hands in `abandonment.json`.
@@ -137,7 +159,7 @@ async fn hand_in_abandonment(
 ) -> Result<Json<Signed>, Refusal> {
     let receipt =
         league.counter.take_record(&race_id(race)?, &request.key, request.read()?).await?;
-    Ok(Json(Signed::seal(&league.key, &receipt)))
+    Ok(Json(league.seal(&receipt)))
 }
 
 /// Hands in `proof.json`, at any time. Each key that it proves to have cheated is fined and barred, and no place changes.
@@ -153,20 +175,33 @@ async fn hand_in_proof(
 ) -> Result<Json<Signed>, Refusal> {
     let proof = (request.read()?, proof_id(&request.body));
     let receipt = league.counter.take_proof(&race_id(race)?, &request.key, proof).await?;
-    Ok(Json(Signed::seal(&league.key, &receipt)))
+    Ok(Json(league.seal(&receipt)))
 }
 
 /// The last folio of each of up to 64 books, with commas between them. The paper of a receipt with a later folio may be lost.
 #[utoipa::path(get, path = "/v1/books/{books}", params(("books" = String, Path)),
     responses((status = 200, body = Reached), (status = "4XX", body = Problem)))]
 async fn folios(State(league): Shared, Path(books): Path<String>) -> Result<Response, Refusal> {
+    Ok(([(header::CACHE_CONTROL, "no-store")], reached(&league, &books).await?).into_response())
+}
+
+/// As `/v1/books`, but up to 3 s old, since copies and proxies keep it. Ask there before you doubt a receipt.
+#[utoipa::path(get, path = "/v1/recent-books/{books}", params(("books" = String, Path)),
+    responses((status = 200, body = Reached), (status = "4XX", body = Problem)))]
+async fn recent_folios(
+    State(league): Shared,
+    Path(books): Path<String>,
+) -> Result<Response, Refusal> {
+    Ok(([(header::CACHE_CONTROL, "max-age=1")], reached(&league, &books).await?).into_response())
+}
+
+async fn reached(league: &League, books: &str) -> Result<Json<Reached>, Refusal> {
     let books = books.split(',').map(str::parse).collect::<Result<Vec<_>, _>>();
     let books = books.map_err(Refusal::malformed)?;
     if books.len() > MOST_RECEIPTS {
         return Err(Refusal::malformed(format!("over {MOST_RECEIPTS} books")));
     }
-    let folios = league.counter.folios(books).await?;
-    Ok(([(header::CACHE_CONTROL, "no-store")], Json(folios)).into_response())
+    league.counter.folios(books).await.map(Json)
 }
 
 /// Says which of up to 64 receipts are for a paper that the league has lost, as after a restore. Hand those in again.
@@ -229,30 +264,59 @@ pub struct Paging {
     limit: Option<u32>,
 }
 
+/// Which ratings are meant.
+#[derive(Clone, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Which {
+    /// By default `main`.
+    mode: Option<String>,
+    /// By default the present one.
+    season: Option<String>,
+}
+
+impl Which {
+    /// A board that has players can be read even if the settings no longer name it.
+    pub async fn board(&self, league: &League) -> Result<Board, Refusal> {
+        let (Which { mode, season }, seasons) = (self.clone(), league.settings.seasons(unix_ms()));
+        let mode = mode.unwrap_or(Board::default().mode);
+        let board = Board { mode, season: season.unwrap_or(seasons[0].clone()) };
+        let is_there = league.settings.mode(Some(&board.mode)).is_ok()
+            && seasons.contains(&board.season)
+            || modes::is_a_name(&board.mode)
+                && modes::is_a_name(&board.season)
+                && league.fetch(board::has_players(&league.database, &board)).await?;
+        is_there.then_some(board).ok_or(Refusal::Unknown("mode or season"))
+    }
+}
+
 /// The best players first.
-#[utoipa::path(get, path = "/v1/leaderboard", params(Paging),
+#[utoipa::path(get, path = "/v1/leaderboard", params(Which, Paging),
     responses((status = 200, body = Leaderboard), (status = "4XX", body = Problem)))]
 pub async fn leaderboard(
     State(league): Shared,
+    Query(which): Query<Which>,
     Query(paging): Query<Paging>,
 ) -> Result<Json<Leaderboard>, Refusal> {
     let cursor =
         |text: String| Cursor::read(&text).ok_or(Refusal::malformed("`after` is no page's `next`"));
     let (after, limit) =
         (paging.after.map(cursor).transpose()?, paging.limit.unwrap_or(50).clamp(1, 1000));
-    league.fetch(board::leaderboard(&league.database, after, limit)).await.map(Json)
+    let board = which.board(&league).await?;
+    league.fetch(board::leaderboard(&league.database, &board, after, limit)).await.map(Json)
 }
 
 /// A player's standing and latest races.
-#[utoipa::path(get, path = "/v1/players/{key}", params(("key" = String, Path)),
+#[utoipa::path(get, path = "/v1/players/{key}", params(("key" = String, Path), Which),
     responses((status = 200, body = PlayerPage), (status = "4XX", body = Problem)))]
 pub async fn player(
     State(league): Shared,
     Path(key): Path<String>,
+    Query(which): Query<Which>,
 ) -> Result<Json<PlayerPage>, Refusal> {
     let key = key.parse().or(Err(Refusal::Unknown("player")))?;
+    let board = which.board(&league).await?;
     league
-        .fetch(board::player(&league.database, &key))
+        .fetch(board::player(&league.database, &league.ladder, &board, &key))
         .await?
         .map(Json)
         .ok_or(Refusal::Unknown("player"))

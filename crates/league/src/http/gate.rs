@@ -12,8 +12,9 @@ use axum::extract::{FromRequest, Request};
 use axum::http::{Method, header};
 use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
 use serde::de::DeserializeOwned;
-use skidline_league_client::{Credentials, unix_ms};
+use skidline_league_client::{Credentials, LONGEST_MESSAGE, unix_ms};
 use skidline_sync::PublicKey;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::bodies::{Arriving, SlowLane};
 use crate::batch::{Batcher, By, Lane};
@@ -31,7 +32,6 @@ pub const NONCES_KEPT_MS: i64 = 2 * FRESH_MS as i64;
 const LONGEST_PAPER: usize = 2 << 20;
 /// And they can drop out and come back for as long as the race lasts.
 const PAPER_PER_SECOND: usize = 2 << 10;
-const LONGEST_MESSAGE: usize = 8 << 10;
 /// Of a request that may be as long as a paper.
 pub const LONG: bool = true;
 /// Each so much of a body counts as a request, for it takes about as long to verify.
@@ -40,6 +40,8 @@ const BYTES_PER_REQUEST: u64 = 8 << 10;
 const REQUESTS_PER_READ: u64 = 3;
 /// So many seconds' worth may come at once.
 const BURST: NonZeroU32 = NonZeroU32::new(4).unwrap();
+/// The papers that a copy works on at once, which is about two seconds' worth. More would only make each of them late.
+const MOST_PAPERS: usize = 8000;
 
 pub struct Gate {
     league: PublicKey,
@@ -51,6 +53,7 @@ pub struct Gate {
     /// Answers whether each is new. They are in the database, or a replay could go to another copy.
     nonces: Batcher<Nonce, bool>,
     slow: SlowLane,
+    papers: Arc<Semaphore>,
     /// The database may be a backup, which lacks the nonces from before this, or from before its server changed.
     opened: Instant,
     servers: Servers,
@@ -66,16 +69,17 @@ impl Gate {
         let quota =
             |rate: NonZeroU32| Quota::per_second(rate).allow_burst(rate.saturating_mul(BURST));
         let per_key = NonZeroU32::new(settings.rate.get() / 3).unwrap_or(NonZeroU32::MIN);
-        let lane = Lane { name: "nonces", pace_ms: 5, most: 2000 };
+        let lane = Lane { name: "nonces", pace_ms: 20, most: 2000 };
         Gate {
             league,
             is_behind_proxy: settings.behind_proxy,
             burst: settings.rate.saturating_mul(BURST).get().into(),
-            longest_paper: LONGEST_PAPER + PAPER_PER_SECOND * settings.seconds as usize,
+            longest_paper: LONGEST_PAPER + PAPER_PER_SECOND * settings.longest_race() as usize,
             addresses: RateLimiter::keyed(quota(settings.rate)),
             keys: RateLimiter::keyed(quota(per_key)),
             nonces: Batcher::new(lane, database, metrics, spend),
             slow: SlowLane::default(),
+            papers: Arc::new(Semaphore::new(MOST_PAPERS)),
             opened: Instant::now(),
             servers: database.servers.clone(),
         }
@@ -113,11 +117,11 @@ impl Gate {
         self.keys.retain_recent();
     }
 
-    async fn authenticate(
+    async fn authenticate<const IS_LONG: bool>(
         &self,
         request: Request,
-        longest: usize,
-    ) -> Result<(PublicKey, i64, Vec<u8>), Refusal> {
+    ) -> Result<ByPlayer<IS_LONG>, Refusal> {
+        let longest = if IS_LONG { self.longest_paper } else { LONGEST_MESSAGE };
         let (head, body) = request.into_parts();
         let header = head.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
         let credentials: Option<Credentials> = header.and_then(|it| it.parse().ok());
@@ -135,6 +139,12 @@ impl Gate {
         };
         let credentials = credentials.ok_or(Refusal::Unsigned)?;
         let Credentials { key, time, .. } = credentials;
+        // The signature is most of what a request costs, so one that can't be served goes before that.
+        if used_early.is_none() && self.nonces.is_swamped() {
+            return Err(self.servers.turn_away());
+        }
+        let place = IS_LONG.then(|| self.papers.clone().try_acquire_owned());
+        let _place = place.transpose().map_err(|_| self.servers.turn_away())?;
         if !credentials.cover(&self.league, &format!("{} {}", head.method, head.uri.path()), &body)
         {
             return Err(Refusal::BadSignature);
@@ -145,7 +155,7 @@ impl Gate {
         }
         // Only now, or whoever had overheard one request could use up its key's share.
         self.keys.check_key(&key).or(Err(Refusal::TooMany))?;
-        Ok((key, time, body))
+        Ok(ByPlayer { key, signed_at: time, body, _place })
     }
 
     /// Refuses a request that is too old, or has been made before.
@@ -188,6 +198,7 @@ pub struct ByPlayer<const IS_LONG: bool = false> {
     /// By the player's clock.
     pub signed_at: i64,
     pub body: Vec<u8>,
+    _place: Option<OwnedSemaphorePermit>,
 }
 
 impl<const IS_LONG: bool> ByPlayer<IS_LONG> {
@@ -200,8 +211,6 @@ impl<const IS_LONG: bool> FromRequest<Arc<League>> for ByPlayer<IS_LONG> {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, league: &Arc<League>) -> Result<Self, Refusal> {
-        let longest = if IS_LONG { league.gate.longest_paper } else { LONGEST_MESSAGE };
-        let (key, signed_at, body) = league.gate.authenticate(request, longest).await?;
-        Ok(ByPlayer { key, signed_at, body })
+        league.gate.authenticate(request).await
     }
 }

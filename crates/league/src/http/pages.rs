@@ -1,5 +1,6 @@
 //! The routes for people: the same facts as the API gives, as plain HTML. `maud` escapes all that players have typed.
 
+mod boards;
 mod race;
 
 use std::sync::Arc;
@@ -40,26 +41,29 @@ pub async fn nowhere(uri: Uri) -> Response {
     page(&root, "Not found", Err(Refusal::Unknown("page")))
 }
 
-async fn front(league: Shared, paging: Query<api::Paging>) -> Response {
+async fn front(league: Shared, which: Query<api::Which>, paging: Query<api::Paging>) -> Response {
     let nobody = if paging.after.is_some() {
         "There are no more players."
     } else {
         "No race has been counted yet."
     };
     let body = async {
+        let shown = which.board(&league).await?;
         let races = league.fetch(board::latest(&league.database)).await?;
-        let Json(Leaderboard { players, next }) = api::leaderboard(league, paging).await?;
+        let Json(Leaderboard { players, next }) =
+            api::leaderboard(league.clone(), which, paging).await?;
         Ok(html! {
             h1 { "Leaderboard" }
+            (boards::choice(&league, &shown, "./", &[]))
             p.faint { "A score is a rating less three times its uncertainty, and less any fine for proved cheating." }
-            @if players.is_empty() { p { (nobody) } } @else { (standings(&players)) }
-            @if let Some(next) = next { p { a href={ "?after=" (next) } { "Next page" } } }
+            @if players.is_empty() { p { (nobody) } } @else { (standings(&players, &boards::query(&league, &shown, &[]))) }
+            @if let Some(next) = next { p { a href=(boards::query(&league, &shown, &[("after", &next)])) { "Next page" } } }
             @if !races.is_empty() {
                 h2 { "Latest races" }
                 table {
                     tr { th { "Race" } th { "State" } th.wide { "When" } th { "Watch" } }
                     @for it in &races { tr {
-                        td { (race_link("", it.roster.race())) " " small.wide { (it.names.len()) " players" } }
+                        td { (race_link("", it.roster.race())) " " small.wide { (it.names.len()) " players" @if it.board.mode != shown.mode { ", " (it.board.mode) } } }
                         td { (state(it)) }
                         td.wide { (ago(it.since)) }
                         td { @for (_, link) in links(it).take(1) { (link) } }
@@ -77,17 +81,24 @@ struct Search {
     q: String,
 }
 
-async fn search(State(league): Shared, Query(Search { q }): Query<Search>) -> Response {
-    let body = |players: Vec<Standing>| {
-        html! {
+async fn search(
+    State(league): Shared,
+    which: Query<api::Which>,
+    Query(Search { q }): Query<Search>,
+) -> Response {
+    let body = async {
+        let shown = which.board(&league).await?;
+        let players = league.fetch(board::search(&league.database, &shown, &q)).await?;
+        Ok(html! {
             h1 { "Players" }
-            @if players.is_empty() { p { "No name or key begins with " q { bdi { (q) } } "." } } @else { (standings(&players)) }
-        }
+            (boards::choice(&league, &shown, "players", &[("q", &q)]))
+            @if players.is_empty() { p { "No name or key begins with " q { bdi { (q) } } "." } } @else { (standings(&players, &boards::query(&league, &shown, &[]))) }
+        })
     };
-    page("", "Players", league.fetch(board::search(&league.database, &q)).await.map(body))
+    page("", "Players", body.await)
 }
 
-fn standings(players: &[Standing]) -> Markup {
+fn standings(players: &[Standing], query: &str) -> Markup {
     let is_ranked = players.iter().any(|it| it.rank.is_some());
     html! {
         table {
@@ -95,7 +106,7 @@ fn standings(players: &[Standing]) -> Markup {
                  th.number { "Races" } th.number { "Wins" } }
             @for it in players { tr {
                 @if is_ranked { td.number { (it.rank.unwrap_or(0)) } }
-                td { (name("", &it.key, &it.name)) }
+                td { (name("", &it.key, query, &it.name)) }
                 td.number { b { (format!("{:.1}", it.score)) } }
                 td.number.wide { (format!("{:.1} ± {:.1}", it.rating, it.uncertainty)) }
                 td.number { (it.races) }
@@ -105,11 +116,15 @@ fn standings(players: &[Standing]) -> Markup {
     }
 }
 
-async fn player(league: Shared, key: Path<String>) -> Response {
-    let body = |Json(PlayerPage { standing: it, placings })| {
-        html! {
+async fn player(league: Shared, key: Path<String>, which: Query<api::Which>) -> Response {
+    let body = async {
+        let shown = which.board(&league).await?;
+        let Json(PlayerPage { standing: it, placings }) =
+            api::player(league.clone(), key, which).await?;
+        Ok(html! {
             h1 { (or_nameless(&it.name)) }
             code.faint { (it.key) }
+            (boards::choice(&league, &shown, &it.key.to_string(), &[]))
             .figures {
                 div { b { @if let Some(rank) = it.rank { "#" (rank) } @else { "–" } } "rank" }
                 div { b { (format!("{:.1}", it.score)) } "score" }
@@ -126,9 +141,9 @@ async fn player(league: Shared, key: Path<String>) -> Response {
                     td.number { (place(Some(it))) } (effect(it, None))
                 } }
             }
-        }
+        })
     };
-    page("../", "Player", api::player(league, key).await.map(body))
+    page("../", "Player", body.await)
 }
 
 /// Links are relative to `root`, so that a proxy may serve the league under any path.
@@ -206,8 +221,8 @@ fn effect(placing: &Placing, did: Option<&str>) -> Markup {
 }
 
 /// Anyone can take any name, so the key's start goes with it.
-fn name(root: &str, key: &PublicKey, name: &str) -> Markup {
-    html! { a href={ (root) "players/" (key) } { bdi { (or_nameless(name)) } } " " small { (format!("{key:?}")) } }
+fn name(root: &str, key: &PublicKey, query: &str, name: &str) -> Markup {
+    html! { a href={ (root) "players/" (key) (query) } { bdi { (or_nameless(name)) } } " " small { (format!("{key:?}")) } }
 }
 
 fn or_nameless(name: &str) -> &str {

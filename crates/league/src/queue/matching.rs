@@ -1,9 +1,11 @@
 //! Who races whom. Each pair has a cost, and the longer a player has waited, the more a race may cost.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use skidline_league_client::{FURTHEST_MS, ICE};
 use skidline_protocol::wire::quorum;
 
+use super::distance::{Atlas, Place};
 use crate::tables::{Ticket, face};
 
 /// A cost of 1 is borne at once, and each further 1 after this long.
@@ -12,75 +14,181 @@ const WAIT_MS: f64 = 2000.0;
 const RATING_GAP: f64 = 3.0;
 /// A delay costs nothing up to the first, and 1 for each of the second beyond.
 const NEAR_MS: f64 = 40.0;
-const FURTHER_MS: f64 = 20.0;
-/// What two players are taken to be apart if they have measured no region in common.
-const FAR_MS: f64 = 200.0;
+const FURTHER_MS: f64 = 10.0;
+/// The cost of a pair that has measured no region in common.
+const UNKNOWN: f64 = 8.0;
+/// Two players who are at least so far apart are taken to have an ocean between them.
+const OCEAN_MS: u32 = 30;
 /// Each recent meeting costs 1, up to this, so that a small league still gets its races.
 const MOST_MEETINGS: usize = 3;
 /// How many on each side of a player's rating are looked at.
 const NEIGHBOURS: usize = 48;
+/// How long a player picks only among those who are nearest to the same region.
+const AT_HOME_MS: i64 = 5000;
 
-pub struct Sizes {
+pub struct Rules {
     pub full: usize,
     /// For a player who has waited for `patience_ms`.
     pub fewest: usize,
     pub patience_ms: i64,
+    /// Every player can then measure, so two who have no region in common are far apart.
+    pub has_relays: bool,
+}
+
+struct Waiter<'a> {
+    ticket: &'a Ticket,
+    place: Place,
+}
+
+/// Those who race together or not at all. Most are one player.
+struct Party<'a> {
+    members: Vec<Waiter<'a>>,
+    /// Their mean.
+    rating: f64,
+    /// When the last of them came.
+    since: i64,
+}
+
+/// Those of which every member is waiting. Of too many with one code, the first to come are one party.
+fn parties(waiting: &[Ticket]) -> Vec<Party<'_>> {
+    let (mut atlas, mut by_age) = (Atlas::default(), Vec::from_iter(waiting));
+    by_age.sort_by_key(|it| it.since);
+    let (mut forming, mut whole) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for ticket in by_age {
+        let members = forming.entry((ticket.party, pool(ticket))).or_default();
+        if members.iter().all(|it: &Waiter| can_reach(it.ticket, ticket)) {
+            members.push(Waiter { ticket, place: atlas.place(&ticket.delays) });
+        }
+        if members.len() >= ticket.party.map_or(1, |it| it.1) {
+            let rating =
+                members.iter().map(|it| it.ticket.rating).sum::<f64>() / members.len() as f64;
+            whole.push(Party { members: std::mem::take(members), rating, since: ticket.since });
+        }
+    }
+    whole
+}
+
+/// Players of different pools never meet.
+fn pool(ticket: &Ticket) -> (&(String, u32), bool) {
+    (&ticket.build, ticket.only_via.as_deref() == Some(ICE))
+}
+
+fn can_reach(a: &Ticket, b: &Ticket) -> bool {
+    a.only_via.as_ref().zip(b.only_via.as_ref()).is_none_or(|(a, b)| a == b)
 }
 
 /// The races that can be made now. Whoever has waited longest gets the first pick.
-pub fn group<'a>(waiting: &'a [Ticket], sizes: &Sizes, now: i64) -> Vec<Vec<&'a Ticket>> {
-    let mut by_rating = Vec::from_iter(waiting);
-    by_rating.sort_by(|a, b| a.build.cmp(&b.build).then(a.rating.total_cmp(&b.rating)));
-    let mut by_age = Vec::from_iter(0..by_rating.len());
-    by_age.sort_by_key(|&at| by_rating[at].since);
-    let (mut free, mut groups) = (BTreeSet::from_iter(0..by_rating.len()), Vec::new());
-    for first in by_age {
-        if !free.contains(&first) {
-            continue;
+pub fn group<'a>(waiting: &'a [Ticket], rules: &Rules, now: i64) -> Vec<Vec<&'a Ticket>> {
+    let parties = parties(waiting);
+    let (mut pools, mut groups) = (BTreeMap::<_, BTreeMap<_, Vec<_>>>::new(), Vec::new());
+    for it in &parties {
+        let Waiter { ticket, place } = &it.members[0];
+        pools
+            .entry(pool(ticket))
+            .or_default()
+            .entry(place.home.map(|it| it.1))
+            .or_default()
+            .push(it);
+    }
+    for homes in pools.into_values() {
+        let (is_one_home, mut left) = (homes.len() == 1, Vec::new());
+        for home in homes.into_values() {
+            left.extend(pick(home, rules, (now, i64::MAX), &mut groups));
         }
-        let waited = now - by_rating[first].since;
-        let below = free.range(..first).rev().take(NEIGHBOURS);
-        let near = below.chain(free.range(first + 1..).take(NEIGHBOURS)).copied();
-        let near = near.filter(|&at| by_rating[at].build == by_rating[first].build);
-        let bearable = 1.0 + waited as f64 / WAIT_MS;
-        let is_fair = |group: &[usize], seats| {
-            is_fair(group.iter().map(|&at| by_rating[at]), seats, now - sizes.patience_ms)
-        };
-        let fits = |group: &[usize]| is_fair(group, sizes.full);
-        let mut group = gather(&by_rating, first, near, bearable, sizes.full, fits);
-        while !is_fair(&group, group.len()) {
-            group.pop();
-        }
-        if group.len() >= if waited < sizes.patience_ms { sizes.full } else { sizes.fewest } {
-            group.iter().for_each(|at| _ = free.remove(at));
-            groups.push(group.into_iter().map(|at| by_rating[at]).collect());
+        if !is_one_home {
+            pick(left, rules, (now, now - AT_HOME_MS), &mut groups);
         }
     }
     groups
 }
 
-/// Keeps adding the player whose worst pair with those so far costs least.
+/// Lets each party that queued by `latest` pick a race, and gives those that are left.
+fn pick<'a, 'p>(
+    mut parties: Vec<&'p Party<'a>>,
+    rules: &Rules,
+    (now, latest): (i64, i64),
+    groups: &mut Vec<Vec<&'a Ticket>>,
+) -> Vec<&'p Party<'a>> {
+    parties.sort_by(|a, b| a.rating.total_cmp(&b.rating));
+    let mut by_age = Vec::from_iter((0..parties.len()).filter(|&at| parties[at].since <= latest));
+    by_age.sort_by_key(|&at| parties[at].since);
+    let mut free = BTreeSet::from_iter(0..parties.len());
+    let players =
+        |group: &[usize]| Vec::from_iter(group.iter().flat_map(|&at| &parties[at].members));
+    let size = |at: usize| parties[at].members.len();
+    let seats = |group: &[usize]| group.iter().copied().map(size).sum::<usize>();
+    for first in by_age {
+        if !free.contains(&first) {
+            continue;
+        }
+        let waited = now - parties[first].since;
+        let is_patient = waited < rules.patience_ms;
+        let least = if is_patient { rules.full } else { rules.fewest };
+        let below = free.range(..first).rev().take(NEIGHBOURS);
+        let near = below.chain(free.range(first + 1..).take(NEIGHBOURS)).copied();
+        let bearable = 1.0 + waited as f64 / WAIT_MS;
+        let suits = |group: &[usize], seats| {
+            let players = players(group);
+            players.len() <= seats
+                && group.iter().all(|&at| size(at) <= spare(seats))
+                && is_fair(players.iter().map(|it| it.ticket), seats, now - rules.patience_ms)
+                && (!is_patient || has_a_shore(players.iter().map(|it| &it.place), seats))
+        };
+        let cost = |a: usize, b: usize| cost(parties[a], parties[b], bearable, rules);
+        let mut group =
+            gather(first, near, (least, rules.full), size, cost, |it| suits(it, rules.full));
+        while seats(&group) >= least && !suits(&group, seats(&group)) {
+            // A party that is too big for so few must not keep the rest from racing.
+            let too_big = group.iter().rposition(|&at| size(at) > spare(seats(&group)));
+            group.remove(too_big.filter(|&at| at > 0).unwrap_or(group.len() - 1));
+        }
+        if seats(&group) >= least {
+            group.iter().for_each(|at| _ = free.remove(at));
+            groups.push(players(&group).iter().map(|it| it.ticket).collect());
+        }
+    }
+    free.into_iter().map(|at| parties[at]).collect()
+}
+
+/// Keeps adding the party whose worst pair with those so far costs least, for as long as there may yet be `least` players.
 fn gather(
-    tickets: &[&Ticket],
     first: usize,
     near: impl Iterator<Item = usize>,
-    bearable: f64,
-    full: usize,
+    (least, full): (usize, usize),
+    size: impl Fn(usize) -> usize,
+    cost: impl Fn(usize, usize) -> Option<f64>,
     fits: impl Fn(&[usize]) -> bool,
 ) -> Vec<usize> {
-    let (mut group, mut near) = (vec![first], Vec::from_iter(near.map(|at| (at, 0.0_f64))));
-    while let Some(&last) = group.last().filter(|_| group.len() < full) {
-        near.retain_mut(|(at, worst)| {
-            *worst = worst.max(cost(tickets[last], tickets[*at]));
-            group.push(*at);
-            let is_in = *at != last && *worst <= bearable && fits(&group);
-            group.pop();
-            is_in
-        });
-        let Some(&(best, _)) = near.iter().min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
+    let mut near = Vec::from_iter(near.filter_map(|at| Some((at, cost(first, at)?))));
+    let (mut group, mut seats) = (vec![first], size(first));
+    while seats < full && seats + near.iter().map(|it| size(it.0)).sum::<usize>() >= least {
+        let Some(best) = (0..near.len()).min_by(|&a, &b| near[a].1.total_cmp(&near[b].1)) else {
+            break;
+        };
+        let (best, _) = near.remove(best);
         group.push(best);
+        if fits(&group) {
+            seats += size(best);
+            near.retain_mut(|(at, worst)| {
+                cost(best, *at).map(|it| *worst = worst.max(it)).is_some()
+            });
+        } else {
+            group.pop();
+        }
     }
     group
+}
+
+/// Whether a quorum can still be on one side of any ocean. Otherwise every input crosses it twice before it may be used.
+fn has_a_shore<'a>(group: impl Iterator<Item = &'a Place> + Clone, seats: usize) -> bool {
+    let overseas =
+        |one: &Place| group.clone().filter(|it| one.least_ms(it) >= Some(OCEAN_MS)).count();
+    group.clone().any(|one| overseas(one) <= spare(seats))
+}
+
+/// The seats that a race can do without, and in a duel one.
+pub fn spare(seats: usize) -> usize {
+    (seats - quorum(seats)).max(1)
 }
 
 /// Whether the rest could race without the players of any one address, since keys are free and those need never come.
@@ -91,28 +199,32 @@ fn is_fair<'a>(
     seats: usize,
     long_ago: i64,
 ) -> bool {
-    let spare = (seats - quorum(seats)).max(1);
     group.clone().all(|one| {
-        group.clone().filter(|it| it.origin == one.origin).count() <= spare
+        group.clone().filter(|it| it.origin == one.origin).count() <= spare(seats)
             || group.clone().all(|it| it.origin == one.origin || it.since <= long_ago)
     })
 }
 
-fn cost(a: &Ticket, b: &Ticket) -> f64 {
-    if a.only_via.as_ref().zip(b.only_via.as_ref()).is_some_and(|(a, b)| a != b) {
-        return f64::INFINITY;
-    }
-    let meetings = |a: &Ticket, b: &Ticket| a.met.iter().filter(|&&it| it == face(&b.key)).count();
-    (a.rating - b.rating).abs() / RATING_GAP
-        + (delay_ms(a, b) - NEAR_MS).max(0.0) / FURTHER_MS
-        + meetings(a, b).max(meetings(b, a)).min(MOST_MEETINGS) as f64
+/// That of their worst pair. None if it is more than is `bearable`, or if they may never meet.
+fn cost(one: &Party, other: &Party, bearable: f64, rules: &Rules) -> Option<f64> {
+    let gap = Some((one.rating - other.rating).abs() / RATING_GAP).filter(|&it| it <= bearable)?;
+    let mut pairs = one.members.iter().flat_map(|a| other.members.iter().map(move |b| (a, b)));
+    let worst =
+        pairs.try_fold(0.0_f64, |worst, (a, b)| Some(worst.max(cost_of_pair(a, b, rules)?)))?;
+    Some(gap + worst).filter(|&it| it <= bearable)
 }
 
-/// By way of the best region that both have measured. Players who name none are all in one place.
-fn delay_ms(a: &Ticket, b: &Ticket) -> f64 {
-    let via = |(region, &ms)| Some(f64::from(ms) + f64::from(*b.delays.get(region)?));
-    let otherwise = if a.delays.is_empty() && b.delays.is_empty() { 0.0 } else { FAR_MS };
-    a.delays.iter().filter_map(via).fold(otherwise, f64::min)
+fn cost_of_pair(one: &Waiter, other: &Waiter, rules: &Rules) -> Option<f64> {
+    let (a, b) = (one.ticket, other.ticket);
+    let (distance, is_far) = match one.place.delay_ms(&other.place) {
+        Some(ms) => ((f64::from(ms) - NEAR_MS).max(0.0) / FURTHER_MS, ms > FURTHEST_MS.into()),
+        // Players who name no region are all in one place.
+        None if a.delays.is_empty() && b.delays.is_empty() => (0.0, false),
+        None => (UNKNOWN, rules.has_relays),
+    };
+    let meetings = |a: &Ticket, b: &Ticket| a.met.iter().filter(|&&it| it == face(&b.key)).count();
+    let cost = distance + meetings(a, b).max(meetings(b, a)).min(MOST_MEETINGS) as f64;
+    (can_reach(a, b) && (!is_far || a.goes_far && b.goes_far)).then_some(cost)
 }
 
 #[cfg(test)]

@@ -32,6 +32,29 @@ pub struct Notary {
 }
 
 impl Notary {
+    /// Each seat's own file of a race that all of them finish. As in a real one, it has that seat's signatures, and of the
+    /// others' as many as make a quorum, drawn anew for the statement and for each ruling.
+    pub fn finish_at_each_seat(
+        roster: &Roster,
+        keys: Vec<SecretKey>,
+        ranking: Vec<Seat>,
+    ) -> Vec<RaceResult> {
+        let (seats, quorum) = (roster.seats(), Log::new(roster).quorum());
+        let whole = Notary::start_by(seats, roster, keys, seats, Vec::new()).finish(ranking);
+        let its_copy = |seat: Seat| {
+            let mut copy = whole.clone();
+            let rulings = copy.log.iter_mut().map(|it| &mut it.signatures);
+            for signatures in rulings.chain([&mut copy.signatures]) {
+                fastrand::shuffle(signatures);
+                signatures.sort_by_key(|it| it.0 != seat);
+                signatures.truncate(quorum);
+                signatures.sort_by_key(|it| it.0);
+            }
+            copy
+        };
+        seats.iter().map(its_copy).collect()
+    }
+
     /// Starts the race with the seats that are `present`.
     pub fn start(roster: &Roster, keys: Vec<SecretKey>, present: Seats) -> Notary {
         Notary::start_in_teams(roster, keys, present, Vec::new())
@@ -43,8 +66,18 @@ impl Notary {
         present: Seats,
         teams: Vec<u8>,
     ) -> Notary {
+        let signers = present.iter().take(Log::new(roster).quorum()).collect();
+        Notary::start_by(signers, roster, keys, present, teams)
+    }
+
+    fn start_by(
+        signers: Seats,
+        roster: &Roster,
+        keys: Vec<SecretKey>,
+        present: Seats,
+        teams: Vec<u8>,
+    ) -> Notary {
         let log = Log::new(roster);
-        let signers = present.iter().take(log.quorum()).collect();
         let (context, dropped_out, last_inputs) =
             (SigningContext::new(roster.clone()), Seats::NONE, Vec::new());
         let (terms, fair) = (PerSeat::default(), Seats::ALL);

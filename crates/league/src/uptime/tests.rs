@@ -4,6 +4,8 @@ use super::*;
 use crate::batch::{Batcher, By, Lane};
 use crate::database::tests::database;
 
+const INSERT: &str = "INSERT INTO races (id, roster, names, state, since, due) VALUES";
+
 fn settings() -> Settings {
     clap::Parser::parse_from(["league", "--hearing", "3600"])
 }
@@ -46,10 +48,7 @@ async fn a_hearing_whose_end_passes_in_a_gap_keeps_the_time_that_it_had_left() {
         database.connect().await.unwrap().select::<Value>(&sql, []).await.unwrap()
     };
     run(format!("UPDATE league SET up_at = {now} - 1200000")).await;
-    run(format!(
-        "INSERT INTO races VALUES ('0', '', '[]', 'reported', NULL, 0, {now} - 600000, 0, 'null')"
-    ))
-    .await;
+    run(format!("{INSERT} ('0', '', '[]', 'reported', 0, {now} - 600000)")).await;
     let back_at = note(&database, &knocked(), &settings()).await.unwrap().up_at;
     assert!(back_at >= now);
     assert_eq!(run("SELECT due FROM races".into()).await[0]["due"], back_at + 600_000);
@@ -134,8 +133,8 @@ async fn ends_kept_of_races_from_the_future() -> usize {
     let (id, due) = (Race::id_at(then), then + 3_672_000);
     run(format!("UPDATE league SET up_at = {then}")).await;
     for state in ["open", "reported"] {
-        let race = format!("'{id}{state}', '', '[]', '{state}', NULL, {then}, {due}, 0, 'null'");
-        run(format!("INSERT INTO races VALUES ({race})")).await;
+        let race = format!("'{id}{state}', '', '[]', '{state}', {then}, {due}");
+        run(format!("{INSERT} ({race})")).await;
     }
     note(&database, &knocked(), &settings()).await.unwrap();
     run(format!("SELECT id FROM races WHERE due = {due}")).await.len()

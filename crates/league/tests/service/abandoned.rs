@@ -783,7 +783,7 @@ async fn a_clock_that_was_a_day_ahead_for_a_moment_makes_no_hearing_last_a_day()
     let tomorrow = began + 86_400_000;
     let sql = format!(
         "BEGIN; UPDATE league SET up_at = {tomorrow}; UPDATE races SET due = {tomorrow} + 1000;
-        INSERT INTO races SELECT '{tomorrow:011x}', roster, names, 'open', NULL, 0, due, 0, 'null' FROM races; COMMIT"
+        INSERT INTO races (id, roster, names, state, since, due) SELECT '{tomorrow:011x}', roster, names, 'open', 0, due FROM races; COMMIT"
     );
     field.sql(&sql).await;
     field.until_found(&format!("SELECT id FROM league WHERE up_at < {tomorrow}")).await;

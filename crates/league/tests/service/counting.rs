@@ -100,7 +100,7 @@ async fn one_who_never_came_moves_no_rating_and_must_wait_to_queue() {
     let field = Field::open("").await;
     let race = field.race().await;
     let no_show = race.keys[7].public();
-    field.until_found(&format!("SELECT key FROM handouts WHERE key = '{no_show}'")).await;
+    field.until_told(&race, race.roster.seat_of(&no_show).unwrap().into()).await;
     let result =
         Notary::start(&race.roster, race.keys.clone(), seats("0123456")).finish(order("01234567"));
     field.copies[0].hand_in_result(&race.keys[0], race.id(), &result).await.unwrap();
@@ -352,7 +352,9 @@ async fn a_race_counts_though_one_of_its_players_has_an_absurd_rating() {
     let second = field.race_of(&keys).await;
     let key = keys[0].public();
     field
-        .sql(&format!("UPDATE players SET rating = 12731, uncertainty = 1.5 WHERE key = '{key}'"))
+        .sql(&format!(
+            "UPDATE players SET rating = 12731, uncertainty = 1.5 WHERE key = unhex('{key}')"
+        ))
         .await;
     field.result(&second, &finish(&second)).await.unwrap();
     assert!(field.standings(&second).await.iter().all(|it| it.races == 2 && it.rating <= 400.0));
@@ -369,8 +371,8 @@ async fn races_that_cannot_be_rated_hold_up_no_other() {
     let mut sql = format!("UPDATE papers SET gist = 'torn' WHERE race = '{id}';");
     for n in 0..501 {
         sql += &format!(
-            "INSERT INTO races SELECT '{n}', roster, names, 'reported', NULL, 0, 0, 0, 'null' FROM races WHERE id = '{id}';
-             INSERT INTO papers VALUES ('{n}', '0', '', 'torn');"
+            "INSERT INTO races SELECT '{n}', roster, names, mode, season, 'reported', NULL, 0, 0, 0, 'null' FROM races WHERE id = '{id}';
+             INSERT INTO papers VALUES ('{n}', '0', unhex(''), 'torn');"
         );
     }
     field.sql(&format!("BEGIN; {sql} COMMIT")).await;

@@ -4,11 +4,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use clap::Parser;
+use serde_json::{Value, json};
 use skidline_league::trials::Notary;
 use skidline_league::{League, Settings};
 use skidline_league_client::{
-    Client, Credentials, Entry, Error, PaperKind, Placing, PlayerPage, RacePage, RaceState,
-    Receipt, Signed, Standing, http_client,
+    Client, Credentials, Done, Entry, Error, HandedIn, KeptPaper, PaperKind, Placing, PlayerPage,
+    RacePage, RaceState, Receipt, Signed, Standing, WithErrands, http_client,
 };
 use skidline_net::{fresh_key, fresh_life};
 use skidline_protocol::wire::{Decision, Finisher, Ruling};
@@ -43,11 +44,7 @@ impl Field {
 
     /// Over what is in `folder`, or in `database` if there is one.
     pub async fn open_in(folder: TempDir, database: Option<String>, flags: &str) -> Field {
-        let words = format!("league --patience 3600 --rate 100000 {flags}");
-        let command = <Settings as clap::CommandFactory>::command().args_override_self(true);
-        let mut settings = Settings::parse_from(["league"]);
-        let matches = command.get_matches_from(words.split_whitespace());
-        clap::FromArgMatches::update_from_arg_matches(&mut settings, &matches).unwrap();
+        let mut settings = settings(flags);
         (settings.data, settings.database) = (folder.path().into(), database);
         let [(a, one), (b, other)] = [serve(&settings).await, serve(&settings).await];
         Field { copies: [one, other], urls: [a, b], settings, _folder: folder }
@@ -61,14 +58,23 @@ impl Field {
         self.until_found("SELECT id FROM league WHERE up_at > 0").await;
     }
 
-    /// Queues each of `keys`, at one copy or the other, until it is called.
-    pub async fn call(&self, keys: &[SecretKey]) -> Vec<Roster> {
-        self.signed_calls(keys).await.into_iter().map(|it| it.0).collect()
+    /// Turns to two new copies on the same database.
+    pub async fn start_again(&mut self, flags: &str) {
+        let Settings { data, database, .. } = self.settings.clone();
+        self.settings = Settings { data, database, ..settings(flags) };
+        let [(a, one), (b, other)] = [serve(&self.settings).await, serve(&self.settings).await];
+        (self.copies, self.urls) = ([one, other], [a, b]);
     }
 
-    async fn signed_calls(&self, keys: &[SecretKey]) -> Vec<(Roster, Signed)> {
+    /// Queues each of `keys`, at one copy or the other, until it is called.
+    pub async fn call(&self, keys: &[SecretKey]) -> Vec<Roster> {
+        self.signed_calls(None, keys).await.into_iter().map(|it| it.0).collect()
+    }
+
+    async fn signed_calls(&self, mode: Option<&str>, keys: &[SecretKey]) -> Vec<(Roster, Signed)> {
         let queue = |(at, key): (usize, &SecretKey)| {
-            let (copy, key, entry) = (self.copies[at % 2].clone(), key.clone(), entry("<b>Ann"));
+            let (copy, key) = (self.copies[at % 2].clone(), key.clone());
+            let entry = Entry { mode: mode.map(String::from), ..entry("<b>Ann") };
             async move {
                 loop {
                     if let Some(call) = copy.queue(&key, &entry).await.unwrap() {
@@ -120,7 +126,11 @@ impl Field {
     }
 
     pub async fn race_of(&self, keys: &[SecretKey]) -> Race {
-        let (roster, call) = self.signed_calls(keys).await.remove(0);
+        self.race_in(None, keys).await
+    }
+
+    pub async fn race_in(&self, mode: Option<&str>, keys: &[SecretKey]) -> Race {
+        let (roster, call) = self.signed_calls(mode, keys).await.remove(0);
         let mut keys = keys.to_vec();
         keys.sort_by_key(|key| roster.seat_of(&key.public()).unwrap());
         Race { roster, call, keys }
@@ -139,7 +149,52 @@ impl Field {
     }
 
     pub async fn result(&self, race: &Race, result: &RaceResult) -> Result<Receipt, Error> {
+        if std::env::var_os("SKIDLINE_TEST_ERRANDS").is_some()
+            && let Some(receipt) = self.by_errand(race, result).await
+        {
+            return Ok(receipt);
+        }
         self.copies[0].hand_in_result(&race.keys[0], race.id(), result).await
+    }
+
+    /// None if it is too long for that, or is refused.
+    pub async fn by_errand(&self, race: &Race, result: &RaceResult) -> Option<Receipt> {
+        let (copy, target) = (&self.copies[0], "POST /v1/errands");
+        let result = HandedIn { race: race.id().into(), file: result.to_json() };
+        let body = json!({ "errands": { "result": result } }).to_string();
+        let signed = Credentials::sign(
+            &race.keys[0],
+            &copy.league(),
+            copy.now_ms(),
+            target,
+            body.as_bytes(),
+        );
+        let request = http_client(None).unwrap().post(format!("{}/v1/errands", self.urls[0]));
+        let answer =
+            request.header("authorization", signed.to_string()).body(body).send().await.ok()?;
+        let answer: WithErrands<(), Done> =
+            serde_json::from_slice(&answer.bytes().await.ok()?).ok()?;
+        answer.errands.receipt?.open(&copy.league())
+    }
+
+    /// Changes what the one race that has been rated did to each seat.
+    pub async fn change_placings(&self, change: impl Fn(&mut Value)) {
+        let kept = sqlx::query_scalar("SELECT seats FROM placings");
+        let kept: Vec<u8> = kept.fetch_one(&self.pool().await).await.unwrap();
+        let kept = miniz_oxide::inflate::decompress_to_vec_zlib(&kept).unwrap();
+        let mut kept: Vec<Value> = serde_json::from_slice(&kept).unwrap();
+        kept.iter_mut().for_each(|it| change(&mut it["change"]));
+        self.sql(&format!("UPDATE placings SET seats = {}", bytes_of(&json!(kept).to_string())))
+            .await;
+    }
+
+    /// The files of all that the league keeps of it.
+    pub async fn papers(&self, race: &Race) -> Vec<Value> {
+        let (path, mut files) = (format!("/v1/races/{}/papers", race.id()), Vec::new());
+        for paper in self.copies[0].get::<Vec<KeptPaper>>(&path).await.unwrap() {
+            files.push(self.copies[0].get(&format!("{path}/{}", paper.name)).await.unwrap());
+        }
+        files
     }
 
     /// By the seat whose record it is.
@@ -184,9 +239,15 @@ impl Field {
     }
 
     pub async fn pool(&self) -> sqlx::AnyPool {
-        let file = || format!("sqlite://{}", self.settings.data.join("league.sqlite").display());
-        let database = self.settings.database.clone().unwrap_or_else(file);
-        sqlx::AnyPool::connect(&database).await.unwrap()
+        pool_of(&self.settings).await
+    }
+
+    /// Waits until the league has noted that it gave these seats their call.
+    pub async fn until_told(&self, race: &Race, seats: Seats) {
+        for bit in seats.iter().map(|it| 1 << it.index()) {
+            let its = format!("race = '{}' AND gave_up = 0 AND seats & {bit} > 0", race.id());
+            self.until_found(&format!("SELECT race FROM handouts WHERE {its}")).await;
+        }
     }
 
     pub async fn count(&self, sql: &str) -> usize {
@@ -238,6 +299,15 @@ pub async fn until(what: &str, has_come: impl AsyncFn() -> bool) {
     panic!("this never comes: {what}");
 }
 
+pub fn settings(flags: &str) -> Settings {
+    let words = format!("league --patience 3600 --rate 100000 {flags}");
+    let command = <Settings as clap::CommandFactory>::command().args_override_self(true);
+    let mut settings = Settings::parse_from(["league"]);
+    let matches = command.get_matches_from(words.split_whitespace());
+    clap::FromArgMatches::update_from_arg_matches(&mut settings, &matches).unwrap();
+    settings
+}
+
 pub async fn serve(settings: &Settings) -> (String, Client) {
     let (league, listener) = (
         League::open(settings.clone()).await.unwrap(),
@@ -249,6 +319,11 @@ pub async fn serve(settings: &Settings) -> (String, Client) {
     (url, client)
 }
 
+pub async fn pool_of(settings: &Settings) -> sqlx::AnyPool {
+    let file = || format!("sqlite://{}", settings.data.join("league.sqlite").display());
+    sqlx::AnyPool::connect(&settings.database.clone().unwrap_or_else(file)).await.unwrap()
+}
+
 pub async fn fresh_database() -> Option<String> {
     let (server, name) =
         (std::env::var("SKIDLINE_TEST_POSTGRES").ok()?, format!("test_{}", fresh_life()));
@@ -258,6 +333,11 @@ pub async fn fresh_database() -> Option<String> {
         .await
         .unwrap();
     Some(format!("{server}/{name}"))
+}
+
+/// SQL for the bytes of `text`.
+pub fn bytes_of(text: &str) -> String {
+    format!("unhex('{}')", const_hex::encode(text))
 }
 
 pub fn keys(count: usize) -> Vec<SecretKey> {

@@ -127,6 +127,10 @@ fn a_start_in_the_far_future_is_not_taken_for_one_that_is_past() {
             roster: roster.clone().with_start_by(start_by),
             seconds: 60,
             entrants: Vec::new(),
+            board: Default::default(),
+            input_delay: None,
+            relays: Vec::new(),
+            introducer: None,
         };
         let (_, called_off_at) = client.by_own_clock(&call).unwrap();
         assert!(called_off_at > Instant::now() + Duration::from_secs(86_400));

@@ -192,20 +192,10 @@ async fn a_races_page_reads_no_whole_result() {
     let field = Field::open("--seats 2").await;
     let race = field.race().await;
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
-    field.sql("UPDATE papers SET file = ''").await;
+    field.sql("UPDATE papers SET file = unhex('00')").await;
     let status =
         send(&field.urls[0], &format!("GET /races/{}", race.id()), ("accept", "*/*"), b"").await.0;
     assert_eq!(status, 200, "known issue L322: each view reads what may be megabytes");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue L325")]
-async fn a_database_may_be_named_by_two_hosts() {
-    let field = Field::open("").await;
-    let mut settings = field.settings.clone();
-    settings.database = Some("postgres://127.0.0.1:1,127.0.0.1:2/league".into());
-    let why = format!("{:#}", skidline_league::League::open(settings).await.err().unwrap());
-    assert!(!why.contains("invalid port"), "known issue L325: neither is tried: {why}");
 }
 
 #[tokio::test]
@@ -241,6 +231,5 @@ async fn a_hearing_is_rated_anew_though_the_copy_that_turned_players_away_dies()
     field.until_up().await;
     let later = unix_ms() + 3000;
     field.until_found(&format!("SELECT id FROM league WHERE up_at > {later}")).await;
-    let placed = field.count("SELECT key FROM placings WHERE place IS NOT NULL").await;
-    assert_eq!(placed, 0, "known issue L882: the quitter keeps its win");
+    assert_eq!(field.places(&race).await, "----", "known issue L882: the quitter keeps its win");
 }

@@ -9,6 +9,7 @@ use skidline_sync::{Frame, Seats};
 use tokio::task::JoinSet;
 
 use crate::field::*;
+use crate::requests::text;
 
 /// Its papers have about 400 kB.
 fn long(race: &Race) -> Notary {
@@ -41,6 +42,24 @@ async fn long_results_are_judged_outside_the_transaction() {
         let took = began.elapsed().as_secs_f64();
         shares.push((seconds_in_filings(&field.urls[0]).await - before) / took);
     }
+}
+
+/// Each is short enough to be packed, to under half of its length.
+#[tokio::test]
+async fn many_packed_records_are_judged_outside_the_transaction_too() {
+    let field = Field::open("--seats 6 --seconds 3600").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    (0..16).for_each(|_| notary.rule(Ruling::Strike(Strike::bare(Frame(0), Seats::NONE))));
+    let mut bytes = 0;
+    for (by, frame) in race.roster.seats().iter().flat_map(|by| (1..=4).map(move |n| (by, 120 * n)))
+    {
+        let record = notary.abandon(by, Seats::NONE, Frame(frame), &order("012345"));
+        bytes += record.to_json().len();
+        field.record(&race, &record).await.unwrap();
+    }
+    assert!(bytes > 300 << 10 && bytes / 24 < 16 << 10, "{bytes}");
+    assert!(text(&field.urls[1], "/metrics").await.contains(r#"work="long races""#));
 }
 
 /// Both copies make their drafts from the same papers.

@@ -1,21 +1,26 @@
 //! Two copies of the service on real sockets, over one database.
 //!
 //! That is SQLite, unless `SKIDLINE_TEST_POSTGRES` names a server on which each test may make a database, as in `.ci/league`.
+//! With `SKIDLINE_TEST_ERRANDS` set, each result that can rides on a request, as most do in service.
 
 mod abandoned;
 mod cheating_teams;
 mod counting;
+mod errands;
 mod field;
 mod finality;
 mod handing_in;
 mod keeping;
 mod known_issues;
 mod long;
+mod modes;
 mod pages;
 mod postgres;
 mod proofs;
 mod queue;
+mod relays;
 mod requests;
+mod scale;
 mod slow;
 mod upgrade;
 mod verdicts;

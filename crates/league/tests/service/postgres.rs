@@ -74,3 +74,12 @@ async fn a_start_does_not_wait_for_a_note_that_is_never_committed() {
     let start = timeout(Duration::from_secs(60), League::open(field.settings.clone())).await;
     start.expect("it neither serves nor ends").unwrap();
 }
+
+#[tokio::test]
+async fn a_database_may_be_named_by_two_hosts() {
+    let field = Field::open("").await;
+    let mut settings = field.settings.clone();
+    settings.database = Some("postgres://127.0.0.1:1,127.0.0.1:2/league".into());
+    let why = format!("{:#}", skidline_league::League::open(settings).await.err().unwrap());
+    assert!(!why.contains("invalid port"), "neither is tried: {why}");
+}

@@ -78,10 +78,11 @@ async fn it_changes_nothing_else_that_the_race_did() {
     let field = Field::open("--seats 4").await;
     let race = field.race().await;
     let no_show = race.keys[3].public();
-    field.until_found(&format!("SELECT key FROM handouts WHERE key = '{no_show}'")).await;
+    field.until_told(&race, race.roster.seat_of(&no_show).unwrap().into()).await;
     let start = || Notary::start(&race.roster, race.keys.clone(), seats("012"));
     field.result(&race, &start().finish(order("0123"))).await.unwrap();
-    field.sql("UPDATE placings SET rating = 3 * rating; UPDATE players SET barred_until = 0").await;
+    field.change_placings(|it| it["rating"] = (3.0 * it["rating"].as_f64().unwrap()).into()).await;
+    field.sql("UPDATE players SET barred_until = 0").await;
     let before = field.standings(&race).await;
     field.proof(&race, &start().late_proof(vec![start().fork(seat(1))])).await.unwrap();
     for (seat, (was, is)) in before.iter().zip(field.standings(&race).await).enumerate() {

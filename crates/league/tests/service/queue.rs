@@ -9,7 +9,7 @@ use axum::{Json, Router, routing};
 use serde_json::{Value, json};
 use skidline_league::League;
 use skidline_league::trials::Notary;
-use skidline_league_client::{Client, Credentials, Entry, Error, PlayerPage, http_client};
+use skidline_league_client::{Client, Credentials, Entry, Error, Party, PlayerPage, http_client};
 use skidline_net::fresh_key;
 use skidline_sync::{Config, PROTOCOL_VERSION};
 
@@ -69,6 +69,25 @@ async fn nor_is_it_for_a_request_from_before_it_left() {
     field.race_of(&[key, rival]).await;
 }
 
+/// The same, for a key whose row is still that of its last race. And a request that is older than that race's is no better.
+#[tokio::test]
+async fn an_old_request_of_one_who_has_raced_is_not_called() {
+    let (field, key) = (Field::open("--seats 2").await, fresh_key());
+    let (copy, body) = (&field.copies[0], serde_json::to_vec(&entry("")).unwrap());
+    let sign = || Credentials::sign(&key, &copy.league(), copy.now_ms(), "POST /v1/queue", &body);
+    let older = sign();
+    field.race_of(&[key.clone(), fresh_key()]).await;
+    field.sql("UPDATE tickets SET race = '0', held_until = 0").await;
+    for signed in [older, sign()] {
+        let request = http_client(None).unwrap().post(format!("{}/v1/queue", field.urls[0]));
+        let late = request.header("authorization", signed.to_string()).body(body.clone()).send();
+        let (rival, its) = (fresh_key(), entry(""));
+        assert!(tokio::join!(late, copy.queue(&rival, &its)).1.unwrap().is_none());
+        copy.leave(&rival).await.unwrap();
+        copy.leave(&key).await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn one_who_is_barred_while_it_waits_is_not_called() {
     let (field, key) = (Field::open("--seats 2").await, fresh_key());
@@ -93,7 +112,10 @@ async fn the_ticket_of_a_process_that_dies_in_the_queue_lapses_at_once() {
     // On a busy machine the league may have answered before it dies, and can't then know.
     for _ in 0..20 {
         let (copy, key) = (field.copies[0].clone(), fresh_key());
-        let its = format!("SELECT key FROM tickets WHERE key = '{}'", key.public());
+        let its = format!(
+            "SELECT key FROM tickets WHERE key = unhex('{}') AND race IS NULL",
+            key.public()
+        );
         let (entry, began) =
             (Entry { build: key.public().to_string(), ..entry("") }, copy.now_ms());
         let process = tokio::spawn(async move { while copy.queue(&key, &entry).await.is_ok() {} });
@@ -152,7 +174,7 @@ async fn old_tickets_that_match_nobody_do_not_keep_the_rest_from_racing() {
     let life = skidline_net::fresh_life();
     let ticket = |n| {
         format!(
-            "('{n:064x}', '{life}', '', '[\"{n}\",{PROTOCOL_VERSION}]', '{{}}', '', 25, '[]', 0, 9e15)"
+            "(unhex('{n:064x}'), '{life}', '', '[\"{n}\",{PROTOCOL_VERSION}]', '{{}}', '', 25, unhex(''), 0, 9e15)"
         )
     };
     let sql = format!(
@@ -288,7 +310,7 @@ async fn a_player_who_was_never_given_its_call_is_not_barred() {
     let life = entry("").life;
     field.sql(&format!(
         "INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires)
-         VALUES ('{}', '{life}', '', '[\"test\",{PROTOCOL_VERSION}]', '{{}}', '', 25, '[]', 0, 9e15)",
+         VALUES (unhex('{}'), '{life}', '', '[\"test\",{PROTOCOL_VERSION}]', '{{}}', '', 25, unhex(''), 0, 9e15)",
         all[0].public()
     )).await;
     let roster = field.call(&all[1..]).await.remove(0);
@@ -345,7 +367,7 @@ async fn players_who_hide_behind_different_relays_are_not_matched() {
     };
     let latecomer = async {
         field
-            .until_found("SELECT 1 AS found FROM tickets GROUP BY build HAVING COUNT(*) = 2")
+            .until_found("SELECT 1 AS found FROM tickets WHERE race IS NULL GROUP BY build HAVING COUNT(*) = 2")
             .await;
         tokio::time::sleep(Duration::from_secs(1)).await;
         ask(2, behind("one")).await
@@ -389,13 +411,17 @@ async fn nobody_is_barred_for_a_call_that_was_made_after_its_last_request() {
     let mut seated = all.clone();
     let rivals = async {
         // However slow this machine is, they come before it lapses.
-        field.until_found("UPDATE tickets SET expires = expires + 600000 RETURNING key").await;
+        field
+            .until_found(
+                "UPDATE tickets SET expires = expires + 600000 WHERE race IS NULL RETURNING key",
+            )
+            .await;
         field.call(&all[1..]).await.remove(0)
     };
     let ((), roster) = tokio::join!(field.ask_once(&all[0]), rivals);
     let cut_off = roster.seat_of(&all[0].public()).unwrap();
     seated.sort_by_key(|key| roster.seat_of(&key.public()));
-    field.until_found("SELECT key FROM handouts").await;
+    field.until_found("SELECT race FROM handouts").await;
     let result =
         Notary::start(&roster, seated, roster.seats().without(cut_off)).finish(order("012"));
     field.copies[0].hand_in_result(&all[1], roster.race(), &result).await.unwrap();
@@ -430,7 +456,11 @@ async fn a_ticket_lapses_if_its_player_hangs_up_while_it_is_being_saved() {
         a_moment().await;
         lock.commit().await.unwrap();
         a_moment().await;
-        while field.count(&format!("SELECT key FROM tickets WHERE expires > {}", now())).await > 0 {
+        while field
+            .count(&format!("SELECT key FROM tickets WHERE race IS NULL AND expires > {}", now()))
+            .await
+            > 0
+        {
             a_moment().await;
         }
         if now() < began + 4900 {
@@ -447,7 +477,7 @@ async fn a_clock_that_is_set_back_keeps_nobody_out_of_the_queue() {
     let race = field.race().await;
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
     field.copies[0].leave(&leaver).await.unwrap();
-    let ahead = ["since", "held_until", "expires"].map(|it| format!("{it} = {it} + 3600000"));
+    let ahead = ["signed_at", "held_until", "expires"].map(|it| format!("{it} = {it} + 3600000"));
     field.sql(&format!("UPDATE tickets SET {}", ahead.join(", "))).await;
     let keys = [race.keys[0].clone(), leaver];
     // The limit only turns a hang into a failure.
@@ -459,10 +489,10 @@ async fn a_clock_that_is_set_back_keeps_nobody_out_of_the_queue() {
 async fn a_clock_that_is_set_back_uses_up_nobodys_patience() {
     let (field, key) = (Field::open("--seats 8 --patience 3600").await, [fresh_key()]);
     let step = async {
-        field.until_found("SELECT key FROM tickets").await;
+        field.until_found("SELECT key FROM tickets WHERE race IS NULL").await;
         let began = field.copies[0].now_ms() - 60_000;
         field
-            .sql("UPDATE tickets SET since = since + 3600000, held_until = held_until + 3600000")
+            .sql("UPDATE tickets SET since = since + 3600000, signed_at = signed_at + 3600000")
             .await;
         field
             .until_found(&format!("SELECT key FROM tickets WHERE since < {began} + 3000000"))
@@ -473,4 +503,36 @@ async fn a_clock_that_is_set_back_uses_up_nobodys_patience() {
         _ = field.race_of(&key) => panic!("it races alone"),
         waiting = step => assert_eq!(waiting, 1),
     }
+}
+
+#[tokio::test]
+async fn a_party_is_called_together_whichever_copies_it_asks() {
+    let (field, friends) = (Field::open("").await, keys(3));
+    let of = |size| Entry { party: Some(Party { code: "ours".into(), size }), ..entry("") };
+    assert_eq!(
+        refusal(field.copies[0].queue(&friends[0], &of(4)).await),
+        (403, "party_size".into())
+    );
+    let ask = async |at: usize| {
+        let (copy, its) = (&field.copies[at % 2], of(3));
+        loop {
+            if let Some(call) = copy.queue(&friends[at], &its).await.unwrap() {
+                break call.text;
+            }
+        }
+    };
+    // Eight strangers race while the third is still to come.
+    let the_rest = async {
+        field
+            .until_found(
+                "SELECT build FROM tickets WHERE race IS NULL GROUP BY build HAVING COUNT(*) = 2",
+            )
+            .await;
+        let race = tokio::time::timeout(Duration::from_secs(60), field.race()).await;
+        assert!(race.is_ok(), "two of the party have taken their seats");
+        let strangers = keys(5);
+        tokio::join!(ask(2), field.call(&strangers)).0
+    };
+    let calls = tokio::join!(ask(0), ask(1), the_rest);
+    assert!(calls.0 == calls.1 && calls.1 == calls.2);
 }

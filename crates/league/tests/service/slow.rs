@@ -101,7 +101,7 @@ async fn slow_senders_are_few_keep_up_and_are_heard_once_and_only_if_fresh() {
 async fn a_reader_that_stalls_is_let_go() {
     let field = Field::open("--seats 2").await;
     let race = field.race().await;
-    field.sql(&format!("UPDATE races SET roster = '{}'", " ".repeat(1 << 20))).await;
+    field.sql(&format!("UPDATE races SET roster = {}", bytes_of(&" ".repeat(1 << 20)))).await;
     let request = format!("GET /v1/races/{}/roster HTTP/1.1\r\nhost: a\r\n\r\n", race.id());
     let mut line = begin(&field, 0, request.repeat(100).as_bytes()).await;
     let is_closed = async {

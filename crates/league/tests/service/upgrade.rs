@@ -1,16 +1,18 @@
 //! Players, papers and databases of another version.
 
+mod rows;
+
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
+use skidline_league::League;
 use skidline_league_client::{
-    Entry, Error, KeptPaper, Paper, RacePage, RaceState, Receipts, http_client,
+    Entry, Error, KeptPaper, Paper, RacePage, RaceState, Receipts, Signed, http_client,
 };
 use skidline_net::{DataFolder, fresh_key, read_key};
 use skidline_sync::{Abandonment, PROTOCOL_VERSION, RaceResult, Roster};
-use sqlx::migrate::{Migration, MigrationType, Migrator};
-use sqlx::{AssertSqlSafe, SqlSafeStr};
 
 use crate::field::*;
 
@@ -52,7 +54,7 @@ async fn a_player_will_not_queue_in_a_league_of_protocol_3() {
 async fn a_database_of_protocol_3_goes_on_and_nobody_is_fined_for_a_version() {
     let folder = tempfile::tempdir().unwrap();
     copy_folder(&fixture("league"), folder.path());
-    let field = Field::open_in(folder, None, "--seats 2").await;
+    let field = rows::migrate(folder, "--seats 2").await;
     let (copy, data) = (&field.copies[0], &field.settings.data);
     let board: Value = copy.get("/v1/leaderboard").await.unwrap();
     assert_eq!(board, serde_json::from_str::<Value>(&text("league/leaderboard.json")).unwrap());
@@ -84,7 +86,7 @@ async fn a_database_of_protocol_3_goes_on_and_nobody_is_fined_for_a_version() {
 async fn a_record_that_a_database_of_protocol_3_has_already_moves_nobody() {
     let folder = tempfile::tempdir().unwrap();
     copy_folder(&fixture("league"), folder.path());
-    let field = Field::open_in(folder, None, "").await;
+    let field = rows::migrate(folder, "").await;
     let (copy, data) = (&field.copies[0], &field.settings.data);
     let races = fs::read_dir(data.join(format!("player/league-{:?}", copy.league()))).unwrap();
     let mut races = Vec::from_iter(races.map(|it| it.unwrap().path()));
@@ -110,7 +112,8 @@ async fn an_old_race_is_judged_by_its_own_rules_and_a_new_one_never_by_those() {
         let (id, names) = (roster["race"].as_str().unwrap(), json!(["A", "B", "C", "D"]));
         field
             .sql(&format!(
-                "INSERT INTO races VALUES ('{id}', '{roster}', '{names}', 'open', NULL, 0, 0, 0, 'null')"
+                "INSERT INTO races (id, roster, names, state, since, due) VALUES ('{id}', {}, '{names}', 'open', 0, 0)",
+                bytes_of(&roster.to_string())
             ))
             .await;
         for (result, due) in [(&first, RaceState::Finished), (&second, RaceState::Conflict)] {
@@ -123,69 +126,12 @@ async fn an_old_race_is_judged_by_its_own_rules_and_a_new_one_never_by_those() {
     }
 }
 
-/// Copies a SQLite file of an earlier release into `database`, which it gives that release's tables. For each row that is kept
-/// for good it gives a query, which finds it if it is as it was to the last column.
-async fn move_in(file: &Path, database: Option<&str>) -> Vec<String> {
-    let from = sqlx::SqlitePool::connect(&format!("sqlite://{}", file.display())).await.unwrap();
-    let texts = async |sql: String| -> Vec<String> {
-        sqlx::query_scalar(AssertSqlSafe(sql)).fetch_all(&from).await.unwrap()
-    };
-    let (mut inserts, mut finds) = (String::new(), Vec::new());
-    for table in texts(
-        "SELECT name FROM sqlite_master WHERE type = 'table' AND name NOT LIKE '%sqlx%'".into(),
-    )
-    .await
-    {
-        let columns = texts(format!("SELECT name FROM pragma_table_info('{table}')")).await;
-        let row = |each: &dyn Fn(&String) -> String, between| {
-            format!(
-                "SELECT {} FROM {table}",
-                Vec::from_iter(columns.iter().map(each)).join(between)
-            )
-        };
-        for values in texts(row(&|it| format!("quote({it})"), " || ',' || ")).await {
-            inserts += &format!("INSERT INTO {table} VALUES ({values});");
-        }
-        // The rest is swept, or says when the league was up.
-        if ["players", "races", "papers", "placings", "links", "books"].contains(&&*table) {
-            let is_same = |it: &String| format!("'{it} IS NOT DISTINCT FROM ' || quote({it})");
-            let rows = texts(row(&is_same, " || ' AND ' || ")).await;
-            finds
-                .extend(rows.iter().map(|it| format!("SELECT 1 AS found FROM {table} WHERE {it}")));
-        }
-    }
-    let migrations = texts("SELECT description FROM _sqlx_migrations".into()).await.len();
-    from.close().await;
-    if let Some(database) = database {
-        let to = sqlx::PgPool::connect(database).await.unwrap();
-        let migration = |(version, name): (i64, &'static str)| {
-            let path = format!("{}/migrations/{version}_{name}.sql", env!("CARGO_MANIFEST_DIR"));
-            let sql = AssertSqlSafe(fs::read_to_string(path).unwrap()).into_sql_str();
-            Migration::new(version, name.into(), MigrationType::Simple, sql, false)
-        };
-        let names =
-            ["league", "holds", "fairness", "pairs", "finding", "folios", "lives", "abandoned"];
-        let released = (1..).zip(names).take(migrations).map(migration).collect();
-        Migrator::with_migrations(released).run(&to).await.unwrap();
-        sqlx::raw_sql(AssertSqlSafe(inserts)).execute(&to).await.unwrap();
-    }
-    finds
-}
-
 #[tokio::test]
 async fn a_database_of_protocol_4_is_migrated_whole_and_goes_on() {
     let (saved, folder) = (fixture("../saved-by-96d1da74"), tempfile::tempdir().unwrap());
     copy_folder(&saved.join("league"), folder.path());
     copy_folder(&saved.join("player"), &folder.path().join("player"));
-    let database = fresh_database().await;
-    let finds = move_in(&folder.path().join("league.sqlite"), database.as_deref()).await;
-    let field = Field::open_in(folder, database, "--seats 2").await;
-    // Four players, and three races with a paper and four placings each.
-    assert!(finds.len() >= 4 + 3 * 6);
-    for find in &finds {
-        assert_eq!(field.count(find).await, 1, "{find}");
-    }
-
+    let field = rows::migrate(folder, "--seats 2").await;
     let (copy, data) = (&field.copies[0], field.settings.data.join("player"));
     let key = read_key(&data.join("player.key")).unwrap();
     let races = fs::read_dir(data.join(format!("league-{:?}", copy.league()))).unwrap();
@@ -225,29 +171,153 @@ async fn a_database_of_protocol_4_is_migrated_whole_and_goes_on() {
 
 #[tokio::test]
 async fn a_database_of_protocol_5_is_migrated_whole_and_its_papers_move_nobody_again() {
-    let field = open_whole("../saved-by-5b4cea25", "player").await;
-    // No request has come, so the last note is still that of the old copy.
-    assert_eq!(field.count("SELECT id FROM league WHERE down_until >= up_at").await, 1);
+    only_the_open_race_moves_anybody(migrate_whole("../saved-by-5b4cea25", "player").await).await;
+}
+
+#[tokio::test]
+async fn a_database_of_protocol_6_is_migrated_whole_and_its_papers_move_nobody_again() {
+    let field = migrate_whole("../saved-by-054b4d11/sqlite", "ada").await;
     only_the_open_race_moves_anybody(field).await;
 }
 
 #[tokio::test]
-async fn a_database_of_protocol_6_opens_whole_and_its_papers_move_nobody_again() {
-    only_the_open_race_moves_anybody(open_whole("../saved-by-054b4d11/sqlite", "ada").await).await;
+async fn after_that_no_receipt_is_in_doubt_and_all_is_served_as_it_was() {
+    let field = migrate_whole("../saved-by-054b4d11/sqlite", "ada").await;
+    let saved = |file| text(&format!("../saved-by-054b4d11/sqlite/{file}"));
+    let (copy, mut receipts) = (&field.copies[0], Receipts::default());
+    let signed: Vec<Signed> = serde_json::from_str(&saved("receipts.json")).unwrap();
+    assert!(signed.len() > 10 && copy.lost(&fresh_key(), &signed).await.unwrap().is_empty());
+    signed.into_iter().enumerate().for_each(|(at, it)| receipts.keep(at, it));
+    assert!(receipts.check(copy, &fresh_key()).await.unwrap().is_empty());
+    let served: Map<String, Value> = serde_json::from_str(&saved("served.json")).unwrap();
+    for (path, was) in served {
+        let is: Value = copy.get(&path).await.unwrap();
+        assert!(has(&is, &was), "{path} was {was}, and is {is}");
+    }
 }
 
-async fn open_whole(saved: &str, player: &str) -> Field {
+/// It may have more fields.
+fn has(is: &Value, was: &Value) -> bool {
+    match (is, was) {
+        (Value::Object(is), Value::Object(was)) => {
+            was.iter().all(|(name, was)| is.get(name).is_some_and(|is| has(is, was)))
+        }
+        (Value::Array(is), Value::Array(was)) => {
+            is.len() == was.len() && is.iter().zip(was).all(|(is, was)| has(is, was))
+        }
+        _ => is == was,
+    }
+}
+
+#[tokio::test]
+async fn no_table_is_rewritten_while_an_older_copy_runs() {
+    beside_an_older_copy(Duration::ZERO).await;
+}
+
+/// It has closed the connection that it began with, and has yet to open its next.
+#[tokio::test]
+async fn nor_beside_one_that_has_only_just_started() {
+    beside_an_older_copy(Duration::from_millis(100)).await;
+}
+
+/// Its reads stand for a copy of any release.
+async fn beside_an_older_copy(first_read: Duration) {
+    let folder = tempfile::tempdir().unwrap();
+    copy_folder(&fixture("../saved-by-96d1da74/league"), folder.path());
+    let old = rows::Old::in_(folder).await;
+    let settings = old.settings();
+    if settings.database.is_none() {
+        old.run("PRAGMA journal_mode = WAL").await;
+    }
+    let pool = old.pool().await;
+    if first_read.is_zero() {
+        sqlx::raw_sql("SELECT key FROM league").execute(&pool).await.unwrap();
+    }
+    let matching = async {
+        tokio::time::sleep(first_read).await;
+        loop {
+            sqlx::raw_sql("SELECT key FROM tickets").execute(&pool).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let opened =
+        tokio::select! { opened = League::open(settings) => opened, never = matching => never };
+    assert!(opened.is_err_and(|it| format!("{it:#}").contains("Stop every older copy")));
+    let migrations = sqlx::raw_sql("SELECT version FROM _sqlx_migrations").fetch_all(&pool).await;
+    assert_eq!(migrations.unwrap().len(), 3, "the older copies could not start again");
+    pool.close().await;
+    old.migrate("").await;
+}
+
+/// Each release keeps a connection only if this statement gives its key.
+#[tokio::test]
+async fn an_older_copy_that_was_missed_gets_no_connection() {
+    let field = migrate_whole("../saved-by-054b4d11/sqlite", "ada").await;
+    let pool = field.pool().await;
+    assert!(sqlx::raw_sql("SELECT key FROM league").execute(&pool).await.is_err());
+}
+
+#[tokio::test]
+async fn placings_that_would_go_to_other_players_or_be_lost_stop_the_migration() {
+    for by_hand in [
+        "DELETE FROM placings WHERE key = (SELECT MIN(key) FROM placings)",
+        "DELETE FROM races WHERE id = (SELECT MIN(race) FROM placings)",
+        "UPDATE placings SET key = replace(key, substr(key, 1, 8), '00000000') WHERE key = (SELECT MIN(key) FROM placings)",
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        copy_folder(&fixture("../saved-by-054b4d11/sqlite/league"), folder.path());
+        let old = rows::Old::in_(folder).await;
+        old.run(by_hand).await;
+        let refusal = League::open(old.settings()).await.err().expect(by_hand);
+        assert!(format!("{refusal:#}").contains("a_placing_lacks_its_race"), "{refusal:#}");
+        old.run("SELECT key, form FROM placings").await;
+    }
+}
+
+/// A table is in the way of its last statements.
+#[tokio::test]
+async fn a_migration_that_is_cut_short_changes_nothing_and_can_be_run_again() {
+    let folder = tempfile::tempdir().unwrap();
+    copy_folder(&fixture("../saved-by-054b4d11/sqlite/league"), folder.path());
+    let old = rows::Old::in_(folder).await;
+    old.run("CREATE TABLE builds (name TEXT)").await;
+    assert!(
+        League::open(old.settings()).await.is_err_and(|it| format!("{it:#}").contains("builds"))
+    );
+    old.run("DROP TABLE builds").await;
+    old.migrate("").await;
+}
+
+/// A roster's text has its build, which is the player's to name.
+#[tokio::test]
+async fn twelve_seats_keep_their_places_whatever_their_build_is_called() {
+    let folder = tempfile::tempdir().unwrap();
+    copy_folder(&fixture("../saved-by-054b4d11/sqlite/league"), folder.path());
+    let (keys, id) = (Vec::from_iter(keys(12).iter().map(|it| it.public())), "1".repeat(27));
+    let roster = json!({ "build": keys[11], "keys": keys, "race": id });
+    let mut sql = format!(
+        "INSERT INTO races (id, roster, names, state, since, due) VALUES ('{id}', '{roster}', '[]', 'finished', 0, 0);"
+    );
+    for (place, key) in (1..).zip(&keys) {
+        sql += &format!(
+            "INSERT INTO players (key, name, rating, uncertainty, fine, score, suspicion, races, wins, barred_until, met)
+                VALUES ('{key}', '', 25, 8, 0, 1, 0, 1, 0, 0, '[]');
+            INSERT INTO placings SELECT '{id}', '{key}', {place}, 0, '', form, 0.1, 0, 0, 0, 7, 0, 'null' FROM placings LIMIT 1;"
+        );
+    }
+    sqlx::any::install_default_drivers();
+    let file = format!("sqlite://{}", folder.path().join("league.sqlite").display());
+    let pool = sqlx::AnyPool::connect(&file).await.unwrap();
+    sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).execute(&pool).await.unwrap();
+    pool.close().await;
+    rows::migrate(folder, "").await;
+}
+
+async fn migrate_whole(saved: &str, player: &str) -> Field {
     let (saved, folder) = (fixture(saved), tempfile::tempdir().unwrap());
     copy_folder(&saved.join("league"), folder.path());
     copy_folder(&saved.join(player), &folder.path().join("player"));
-    let database = fresh_database().await;
-    let finds = move_in(&folder.path().join("league.sqlite"), database.as_deref()).await;
-    let field = Field::open_in(folder, database, "--seats 2").await;
-    assert!(finds.len() >= 30);
-    for find in &finds {
-        assert_eq!(field.count(find).await, 1, "{find}");
-    }
-    field
+    rows::migrate(folder, "--seats 2").await
 }
 
 async fn only_the_open_race_moves_anybody(field: Field) {

@@ -320,11 +320,12 @@ async fn three_false_results_do_not_shut_out_the_true_one() {
 #[tokio::test]
 async fn a_late_result_brings_back_no_old_name() {
     let (field, keys) = (Field::open("--seats 2 --seconds 1").await, keys(2));
-    let (old, new) = (field.race_of(&keys).await, field.race_of(&keys).await);
+    let (oldest, old) = (field.race_of(&keys).await, field.race_of(&keys).await);
+    let new = field.race_of(&keys).await;
     field
         .sql(&format!(r#"UPDATE races SET names = '["New","New"]' WHERE id = '{}'"#, new.id()))
         .await;
-    for race in [&new, &old] {
+    for race in [&new, &oldest, &old] {
         field.result(race, &race.start().finish(order("01"))).await.unwrap();
         assert_eq!(field.standings(race).await[0].name, "New");
     }
@@ -388,7 +389,7 @@ async fn a_record_with_no_news_leaves_a_race_as_an_earlier_release_rated_it() {
     let record = |by| race.start().abandon(seat(by), Seats::NONE, Frame(120), &order("0123"));
     field.record(&race, &record(1)).await.unwrap();
     field.until_rated(&race).await;
-    field.sql("UPDATE placings SET place = 5 - place").await;
+    field.change_placings(|it| it["place"] = (5 - it["place"].as_i64().unwrap()).into()).await;
     let before = table(&field, &race).await;
     field.record(&race, &record(2)).await.unwrap();
     assert_eq!(table(&field, &race).await, before);
@@ -406,8 +407,9 @@ async fn each_log_of_one_result_is_kept() {
     for result in [&first, &second, &second, &first] {
         assert_eq!(field.result(&race, result).await.unwrap().state, RaceState::Finished);
     }
-    let kept = field.count("SELECT slot FROM papers WHERE LOWER(file) LIKE '%strike%'").await;
-    assert_eq!((kept, field.count("SELECT slot FROM papers").await), (1, 2));
+    let papers = field.papers(&race).await;
+    let kept = papers.iter().filter(|it| it.to_string().contains("strike")).count();
+    assert_eq!((kept, papers.len()), (1, 2));
     assert_eq!(field.places(&race).await, "12345678");
     assert!(field.standings(&race).await.iter().all(|it| it.races == 1));
     let path = format!("/v1/races/{}/papers", race.id());

@@ -7,7 +7,7 @@ use super::*;
 fn a_guest_that_is_refused_waits_again_only_for_processes_that_had_no_card() {
     let race = tempfile::tempdir().unwrap();
     let [racer, in_the_lobby] = ["guest-1", "guest-2"].map(|it| race.path().join(it));
-    let _held = [&racer, &in_the_lobby].map(|it| lock(it).unwrap().unwrap());
+    let _held = [&racer, &in_the_lobby].map(|it| FolderLock::take(it).unwrap().unwrap());
     fs::create_dir(racer.join("heat-1")).unwrap();
     fs::write(racer.join("heat-1").join(CARD), "").unwrap();
     // Made beforehand, since a slow disk would not do it in time.
@@ -116,19 +116,9 @@ fn a_name_that_could_not_be_saved_leaves_no_older_one() {
     assert!(!is_named(&locker.folder, &name) && !is_anothers(&locker.folder, &name));
 }
 
-/// On a frozen disk, to open a file for writing is to wait.
-#[test]
-fn a_lock_that_is_there_is_not_written_to() {
-    let folder = tempfile::tempdir().unwrap();
-    fs::write(folder.path().join("lock"), "as it was").unwrap();
-    let held = lock(folder.path()).unwrap().unwrap();
-    assert!(lock(folder.path()).unwrap().is_none());
-    assert!(held.set_len(0).is_err(), "it is open for writing");
-}
-
-pub fn wait_until_it_is_locked(folder: &Path) {
+fn wait_until_it_is_locked(folder: &Path) {
     let began = Instant::now();
-    while lock(folder).unwrap().is_some() {
+    while FolderLock::take(folder).unwrap().is_some() {
         assert!(began.elapsed() < 5 * PATIENCE, "nobody has taken the folder over");
         std::thread::sleep(RETRY);
     }

@@ -87,6 +87,7 @@ impl Racer {
         self.hang_up();
         let is_in = match &self.phase {
             Phase::Lobby { notice, .. } => notice.as_ref().is_some_and(Notice::is_welcome),
+            Phase::Queue(_) => false,
             // An earlier page was let in.
             Phase::Racing(..) | Phase::Over => self.locker.is_over && self.endpoint.is_some(),
         };

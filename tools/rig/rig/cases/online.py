@@ -1,11 +1,11 @@
 """Blows of crashes.py over the other transports, as WAY-pN-KIND. A cut takes a home's whole line.
 
-Both are over iroh: `iroh` is a league's race, and `ticket` is among friends.
+`ice`, `turn` and `iroh` are a league's races, and `ticket` is among friends, over iroh.
 """
 
 from . import crashes
 
-WAYS = ("iroh", "ticket")
+WAYS = ("ice", "turn", "iroh", "ticket")
 KINDS = ("one", "second", "during-rejoin", "storm", "gone", "stop-5-12", "blackout-5-28")
 NAMES = [
     f"{way}-p{n}-{kind}" for kind in KINDS for n in range(2, 13) for way in WAYS if f"p{n}-{kind}" in crashes.NAMES

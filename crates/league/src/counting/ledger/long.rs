@@ -18,7 +18,7 @@ const LONG_BYTES: usize = 256 << 10;
 const BATCH_BYTES: usize = 4 << 20;
 
 pub struct Draft {
-    /// The race's row as it was read. Any filing changes its folio, but for one by a copy of protocol 4, which adds a paper.
+    /// The race's row as it was read. Any filing changes its folio.
     row: String,
     case: Case,
     refusal: Option<Refusal>,
@@ -71,8 +71,7 @@ pub(super) fn admit(
             _ if bytes >= BATCH_BYTES => continue,
             None => None,
             Some(draft) => {
-                let is_as_it_was = !admitted.contains(race)
-                    && (&draft.row, draft.case.kept_bytes) == (&json(&case.race), case.kept_bytes);
+                let is_as_it_was = !admitted.contains(race) && draft.row == json(&case.race);
                 if !is_as_it_was {
                     continue;
                 }

@@ -4,19 +4,20 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::Response;
 use maud::{Markup, html};
-use skidline_league_client::{KeptPaper, PaperKind, RacePage, RaceState, unix_ms};
+use skidline_league_client::{Board, KeptPaper, PaperKind, RacePage, RaceState, unix_ms};
 
-use super::{ago, effect, links, name, or_nameless, page, place, short, state};
+use super::{ago, boards, effect, links, name, or_nameless, page, place, short, state};
 use crate::http::{Shared, api};
 
 pub async fn show(league: Shared, Path(id): Path<String>) -> Response {
     let body = async {
         let Json(race) = api::race(State(league.0.clone()), Path(id.clone())).await?;
-        let Json(papers) = api::papers(league, Path(id)).await?;
+        let Json(papers) = api::papers(league.clone(), Path(id)).await?;
         Ok(html! {
             h1 { "Race " (short(race.roster.race())) }
             p { b { (state(&race)) } " " span.faint { (ago(race.since)) ". " } (meaning(&race, &papers)) }
-            (seats(&race, &papers))
+            @if race.board != Board::default() { p.faint { "In mode " (race.board.mode) ", season " (race.board.season) } }
+            (seats(&race, &papers, &boards::query(&league, &race.board, &[])))
             @if links(&race).next().is_some() {
                 h2 { "Watch" }
                 ul { @for (by, link) in links(&race) { li { (link) " " small { (by) } } } }
@@ -61,7 +62,7 @@ fn meaning(race: &RacePage, papers: &[KeptPaper]) -> String {
     }
 }
 
-fn seats(race: &RacePage, papers: &[KeptPaper]) -> Markup {
+fn seats(race: &RacePage, papers: &[KeptPaper], query: &str) -> Markup {
     // Beside a result, a record says nothing. Of two results, only what both say holds.
     let of = |kind| papers.iter().filter(move |it| it.kind == kind);
     let did = |seat: usize| {
@@ -90,7 +91,7 @@ fn seats(race: &RacePage, papers: &[KeptPaper]) -> Markup {
             tr { th.number { "Place" } th { "Player" } th.number { "Seat" } th {} th.number { "Change of rating" } }
             @for (seat, key, its_name, placing) in seats { tr {
                 td.number { (place(placing)) }
-                td { @if placing.is_some() { (name("../", &key, its_name)) } @else { bdi { (or_nameless(its_name)) } } }
+                td { @if placing.is_some() { (name("../", &key, query, its_name)) } @else { bdi { (or_nameless(its_name)) } } }
                 td.number { (seat) }
                 @if let Some(it) = placing { (effect(it, Some(did(seat.index())))) } @else { td colspan="2" {} }
             } }

@@ -1,14 +1,13 @@
-"""league.py SKIDLINE [SECONDS]: kills a league on SQLite under load, and holds it to what its clients were told.
+"""lost_answers.py SKIDLINE [SECONDS]: kills a league on SQLite under load, and holds it to what its clients were told.
 
 `league load` sends the requests, through a proxy that keeps each with its answer, and loses one answer in twenty.
-Its own verdict is not used. Run it with the audit's Python.
+Its own verdict is not used.
 """
 
 import asyncio
 import hashlib
 import json
 import random
-import socket
 import sqlite3
 import subprocess
 import sys
@@ -18,11 +17,7 @@ from collections import Counter, defaultdict
 from contextlib import suppress
 
 from nacl.signing import VerifyKey
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as end:
-        return end.getsockname()[1]
+from rig import free_port
 
 
 async def message(reader):
@@ -81,10 +76,15 @@ def violations(record, get, database):
     def opened(kind, answer):
         sealed = json.loads(answer)
         key.verify(f"skidline league {kind}\n{sealed['text']}".encode(), bytes.fromhex(sealed["signature"]))
-        return json.loads(sealed["text"])
+        # A copy with further signatures is filed in a later commit.
+        return {name: it for name, it in json.loads(sealed["text"]).items() if name != "folio"}
 
     rosters, calls, receipts, sent = {}, defaultdict(set), defaultdict(set), {}
     for request, body, status, answer in record:
+        if request in ("POST /v1/queue", "POST /v1/errands") and (rider := json.loads(body)["errands"]["result"]):
+            sent[rider["race"]] = json.loads(rider["file"])["statement"]
+            if status in (200, 202) and (receipt := json.loads(answer)["errands"]["receipt"]):
+                receipts[rider["race"]].add(json.dumps(opened("receipt", json.dumps(receipt))))
         if request == "POST /v1/queue" and status == 200:
             roster = opened("call", answer)["roster"]
             calls[json.loads(body)["life"]].add(roster["race"])
@@ -107,11 +107,12 @@ def violations(record, get, database):
     for race in (race for race in sent if race in receipts or stored.get(race)):
         races.update(rosters[race]["keys"])
         wins.update(key for key, place in zip(rosters[race]["keys"], json.loads(sent[race])["places"]) if place == 1)
-    counted = {key: row for key, *row in database.execute("SELECT key, races, wins FROM players WHERE races > 0")}
+    players = database.execute("SELECT key, races, wins FROM players WHERE races > 0")
+    counted = {key.hex(): row for key, *row in players}
     for player in races.keys() | counted.keys():
         if counted.get(player) != [races[player], wins[player]]:
             yield f"{player} has {counted.get(player)} races and wins, not {races[player]} and {wins[player]}"
-    again = sum(request.endswith("/result") for request, *_ in record)
+    again = sum(b"statement" in body for _, body, *_ in record)
     print(f"{len(rosters)} rosters; {len(receipts)} of {len(sent)} results confirmed, in {again} copies")
     print(f"{len(races)} players, the busiest in {max(races.values())} races")
 

@@ -9,27 +9,23 @@ use std::iter::repeat;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use skidline_league_client::{
-    CHECK_EVERY, Client, Doubted, Error, MOST_RECEIPTS, Paper, PaperKind, Pause, RaceState,
-    Receipts,
-};
-use skidline_net::DataFolder;
+use skidline_league_client::{Client, Doubted, Error, Paper, Pause, Receipts};
+use skidline_net::{DataFolder, unless_stuck};
 use skidline_sync::{Bytes, SecretKey};
-use skidline_terminal::{say, warn};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use super::folder::Folder;
-use crate::locker::on_disk;
+use crate::event::{Event, Tell};
+use crate::folder::{Folder, PATIENCE};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-/// How soon a check or a renewal that failed is tried again.
+/// How soon a renewal that failed is tried again.
 const RETRY: Duration = Duration::from_secs(3);
 /// Between the links of one earlier race and the next, so that most of what a player may send is left for its queueing.
 const RELINKING: Duration = Duration::from_secs(1);
-/// How long a player who has quit is kept waiting for the league.
+/// How long a player who has closed is kept waiting for its links.
 const LAST_TRY: Duration = Duration::from_secs(2);
 
 pub struct Outbox {
@@ -47,6 +43,7 @@ impl Outbox {
         let courier = Courier {
             client,
             key: folder.key.clone(),
+            tell: folder.tell.clone(),
             expected,
             own: BTreeMap::new(),
             backlog: folder.races.iter().cloned().collect(),
@@ -72,8 +69,6 @@ impl Outbox {
             while !gives_up() {
                 sleep(LOOK_EVERY).await;
             }
-            sleep(LAST_TRY).await;
-            warn!("note: what the league has not confirmed is handed in when you next join it");
         };
         runtime.block_on(async {
             tokio::select! { _ = self.task => {}, () = patience => {} }
@@ -92,6 +87,7 @@ type Name = (PathBuf, PathBuf, Bytes<32>);
 struct Courier {
     client: Client,
     key: SecretKey,
+    tell: Tell,
     expected: UnboundedReceiver<PathBuf>,
     /// The races of this process, each with the files that it had when they were last dealt with, if the disk said.
     /// A slow disk may take a paper long after its race is over.
@@ -111,18 +107,16 @@ struct Courier {
 impl Courier {
     async fn run(mut self) {
         let (mut pause, mut is_told) = (Pause::default(), false);
-        let (mut check_at, mut renew_at) = (Instant::now(), Instant::now());
+        let mut renew_at = Instant::now();
         loop {
             let is_last_look = self.expected.is_closed();
             let failure = self.deliver_all().await.err();
             if let Some(error) = failure.as_ref().filter(|_| !is_told) {
-                say!("The result is kept until the league has confirmed it: {error}");
+                let news = format!("The result is kept until the league has confirmed it: {error}");
+                (self.tell)(Event::Note(news));
                 is_told = true;
             }
-            if Instant::now() >= check_at {
-                let wait = self.check().await.unwrap_or(RETRY);
-                check_at = Instant::now() + wait;
-            }
+            let _is_soon_tried_again = self.check().await;
             // One at each look, which leaves most of what a player may send for its queueing.
             if Instant::now() >= renew_at
                 && let Some(race) = self.renewals.pop_last()
@@ -171,7 +165,9 @@ impl Courier {
             outcome = self.deliver_unsaved(race).await.and(outcome);
         }
         let its = races.clone();
-        let all = on_disk(move || Ok(Vec::from_iter(its.iter().map(|it| stamps(it).ok()))));
+        let all = unless_stuck(PATIENCE, move || {
+            Ok(Vec::from_iter(its.iter().map(|it| stamps(it).ok())))
+        });
         for (race, stamps) in
             races.into_iter().zip(all.unwrap_or_default().into_iter().chain(repeat(None)))
         {
@@ -207,11 +203,13 @@ impl Courier {
             match async { self.hand_in(race, paper?).await }.await {
                 Err(error @ Error::Unreachable(_)) => return Err(error),
                 Err(error) if error.is_passing() => outcome = Err(error),
-                Err(error @ Error::Unsaved(..)) => warn!("warning: the league's receipt {error}"),
-                Err(error) => warn!(
-                    "warning: {} is not confirmed, and is tried again when you next join: {error}",
+                Err(error @ Error::Unsaved(..)) => {
+                    (self.tell)(Event::Warning(format!("the league's receipt {error}")))
+                }
+                Err(error) => (self.tell)(Event::Warning(format!(
+                    "{} is not confirmed, and is tried again when you next join: {error}",
                     race.display()
-                ),
+                ))),
                 Ok(()) => {}
             }
         }
@@ -239,7 +237,8 @@ impl Courier {
         let (receipt, signed) = sent?;
         let saved = paper.save_receipt(&signed);
         if is_lost != Some(false) {
-            say!("{}", news(paper.kind(), receipt.state));
+            let (race, paper, state) = (name(race), paper.kind(), receipt.state);
+            (self.tell)(Event::Confirmed { race, paper, state });
         }
         self.doubted.remove(&its);
         self.confirmed.keep(its, signed);
@@ -254,13 +253,14 @@ impl Courier {
         self.linking.spawn(async move { offer_links(&client, &key, &race).await });
     }
 
-    /// Finds papers whose receipt no longer holds, and says how soon to look for more.
-    async fn check(&mut self) -> Result<Duration, Error> {
-        let doubted = self.confirmed.check(&self.client, &self.key).await?;
-        let may_be_more = doubted.len() == MOST_RECEIPTS;
+    /// Finds papers whose receipt no longer holds.
+    async fn check(&mut self) -> Result<(), Error> {
+        let doubted = self.confirmed.check_if_due(&self.client, &self.key).await?;
         for Doubted { paper, is_lost } in doubted {
             if is_lost {
-                say!("The league has lost race {}, so it is handed in again.", name(&paper.0));
+                let race = name(&paper.0);
+                let news = format!("The league has lost race {race}, so it is handed in again.");
+                (self.tell)(Event::Note(news));
                 self.backlog.insert(paper.0.clone());
             } else {
                 self.renewals.insert(paper.0.clone());
@@ -268,7 +268,7 @@ impl Courier {
             self.dealt_with.remove(&paper);
             self.doubted.insert(paper, is_lost);
         }
-        Ok(if may_be_more { RETRY } else { CHECK_EVERY })
+        Ok(())
     }
 }
 
@@ -284,15 +284,6 @@ async fn offer_links(client: &Client, key: &SecretKey, race: &Path) {
     let (data, race, mut pause) = (DataFolder::new(race), name(race), Pause::default());
     while client.offer_saved_links(key, &race, &data).await.is_err_and(|it| it.is_passing()) {
         pause.take().await;
-    }
-}
-
-fn news(kind: PaperKind, state: RaceState) -> &'static str {
-    match (kind, state) {
-        (PaperKind::Proof, _) => "The league has your proof that a rival cheated.",
-        (_, RaceState::Finished | RaceState::Void) => "The league has counted the result.",
-        (_, RaceState::Conflict) => "The league has two results of this race, and has undone it.",
-        _ => "The league has your record of the race, which has no result so far.",
     }
 }
 

@@ -1,0 +1,115 @@
+# The worlds of .ci/nat for a league that is given nothing but its relays, and so introduces the seats itself.
+
+worlds+=([league_of_eight]=35 [league_down]=40 [league_again]=40 [league_in_c]=50)
+programs+=(ranked)
+
+# league SECONDS KIND...: with a seat and a home for each kind of router.
+league() {
+    homes "${@:2}"
+    league_flags=(--seconds "$1" --seats $(($# - 1)))
+    for n in 2 3; do
+        league_flags+=(--relay "r$n=turn:turn$n.test:3478,turns:turn$n.test:443")
+    done
+    start_league
+    enter() { player "pc$1" "p$1" join --league "http://$RELAY_IP:8420" --league-cert "$dir/relay.pem" "${@:2}"; }
+}
+
+start_league() {
+    SKIDLINE_RELAY_SECRET=$(cat "$dir/secret") ip netns exec "$prefix-$world-net" "$skidline" league \
+        --listen '[::]:8420' --data "$dir/league" "${league_flags[@]}" >"$dir/league.log" 2>&1 &
+    echo $! >"$dir/league.pid"
+    disown
+    until_true "the league listens" inside net bash -c "ss -Htln 'sport = 8420' | grep -q ."
+}
+
+# counted [COUNT REMOVED]: so many hold one result, by default all with nobody removed, and the league has counted just that.
+counted() {
+    folders='league-*/*' agree "${1:-$(wc -w <<<"$seats")}" "${2:-}" $(printf 'pc%s ' $seats)
+    local race=("$dir"/pc2/league-*/*/)
+    fetch() {
+        inside net python3 -c 'import sys, urllib.request as it; sys.stdout.buffer.write(it.urlopen(sys.argv[1]).read())' \
+            "http://$RELAY_IP:8420/v1/races/$(basename "${race[0]}")$1"
+    }
+    fetch "" | grep '"state":"finished"' >/dev/null
+    fetch /result >"$dir/counted.json"
+    local verdict
+    verdict=$("$skidline" verify "$dir/counted.json" --roster "${race[0]}/roster.json" | sed -n 's/; signed by.*//p')
+    grep -qF "${verdict:?}" "$dir/results"
+}
+
+# Six ordinary routers and two symmetric ones. One player hides, and one crashes and rejoins.
+league_of_eight() {
+    league 20 cone cone cone cone cone cone symmetric symmetric
+    enter 6 --relay-only
+    all_race
+    now_says p6 '\(7 relayed\)'
+    crash p7
+    says p1 "p7 dropped out"
+    enter 7
+    says p1 "p7 came back"
+    counted
+}
+
+# While the league is down, a relayed player crashes and rejoins, and then a direct one, who must find the first anew.
+league_down() {
+    league 25 cone symmetric cone
+    all_race
+    crash league
+    for n in 2 3; do
+        sleep 2
+        crash p$n
+        says p1 "p$n dropped out"
+        enter $n
+        says p1 "p$n came back"
+        says p$n "Racing: 2 links by WebRTC"
+    done
+    says p1 "Result verified"
+    start_league
+    counted
+}
+
+# Two races by the same processes, each with its own logins. A player crashes in the second.
+league_again() {
+    league 12 cone cone symmetric
+    all_race --races 2
+    has_raced_again() { sed -n '/Result verified/,$p' "$dir/p1.log" | grep "Racing: 2 links"; }
+    until_true "the second race is on" has_raced_again
+    crash p3
+    : >"$dir/p1.log"
+    says p1 "p3 dropped out"
+    enter 3
+    says p1 "p3 came back"
+    local races=("$dir"/pc1/league-*/*/call.json)
+    [ ${#races[@]} = 2 ]
+    for call in "${races[@]}"; do folders="league-*/$(basename "$(dirname "$call")")" agree 3 "" pc1 pc2 pc3; done
+}
+
+# One player hides, one in each language crashes and rejoins, and the league is down at the finish.
+league_in_c() {
+    league 5 cone cone cone symmetric symmetric
+    crash league
+    until_true "the league has ended" has_ended league
+    league_flags+=(--mode long:seats=5,fewest=5,seconds=30)
+    start_league
+    watch_the_hider
+    ranked() { game "$1" ranked "http://$RELAY_IP:8420" 1 long; }
+    HIDE=1 ranked 2
+    for n in 1 3 4 5; do ranked $n; done
+    local frame=180
+    for n in 4 5; do
+        says p4 "frame $frame is final"
+        crash p$n
+        ranked $n
+        says p$n "pc$n rejoins race .* in mode long of season 1$"
+        frame=900
+    done
+    says p5 "is final"
+    crash league
+    for n in $seats; do says p$n "is kept until"; done
+    start_league
+    counted
+    for n in $seats; do says p$n "The league has counted the result"; done
+    for n in 4 5; do says p$n "^[1-9][0-9]+ frames, .* lag [1-9][0-9]+ ms, [1-9] rejoins, 0 desyncs"; done
+    traces_agree "$dir"/pc?/league-*/*/
+    has_hidden
+}

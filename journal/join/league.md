@@ -1,0 +1,121 @@
+# Joining the league's lean tables and queue to the release
+
+**All of it is written, and much of it has never run. It must not be merged until [that](#left-in-order) has.** Migration 9 may still change, so no database that matters may be opened with it.
+"The release" is `054b4d11`, and "the scale work" is `f667d6cb`. Each commit whose subject starts with "Leave out" has been undone, and `lock_folder` came back as `FolderLock`.
+
+## The service and the client
+
+`crates/league` and `crates/league-client` are joined, with `cases.py`, `torture.py`, `riders.py`, `ordeals.py` and `lost_answers.py` of `tools/league`.
+
+| the release's rule | how it is kept | test |
+|---|---|---|
+| Migrations 1 to 8 | They are as released. `9_lean` also copies each folio, `is_partial`, `fate`, the books, the folded names and the index `abandoned`, and notes an outage (L1025). | `upgrade.rs`, with a database of each of four releases |
+| Twelve seats | The scale work's migration knew eight, and could find a key in the build's name. | `twelve_seats_keep_their_places_…` |
+| A receipt covers each signature (L703, L226, L214) | An errand goes through `take_result`, and so by `has_it_all`. | `a_copy_that_rides_gets_its_receipt_only_once_…` |
+| The ledger | The release's, with boards, one row of placings, and no wait for a held row. | the release's |
+| Long papers (L706) | A packed paper weighs the most that it can stand for, 16 kB. | `many_packed_records_…` |
+| No old name (L256) | `players.newest`, which is null unless a late race was counted last. `latest` alone is wrong after two late results. | `a_late_result_brings_back_no_old_name`, now with three races |
+| Whoever is turned away makes an outage (L701, L882) | `Servers::turn_away`: a swamped gate, too many papers, a full lane, and rows that stay held. | `batch/tests.rs` has the full lane. **The other three have none.** |
+| `vouch` (L213, L221) | It writes bytes. | all, on PostgreSQL |
+| A new primary (L460) | `hosts.rs` makes new pools, whose first connection meets another server. | `promotion_*`. They assert the outage, but a failed batch would make one too |
+| A call goes only to the next request (L12); a life is called once (L269); L270; L1031 | `stubs::enter`, and the table `lives`. | the release's, in `queue.rs` |
+| Receipts (L215), TLS (L444), unsaved papers and calls (D317, L1022) | The release's bodies. `check_if_due` is due again 3 s after a full batch, as `join` was. At once, it would have used up the player's allowance. | the release's, and `a_full_batch_of_receipts_…` |
+
+L325 and L328 now hold, and are plain tests. `league bots --trouble` stays, since it is released. So `.ci/league` stays too, and `races.py`, which had the same cases, is left out.
+`Called::into_setup` keeps its type. A race's placings are served by key, as SQLite gave them, and `serde_json` reads a rating to its last bit.
+
+### Older copies must stop first
+
+`database/upgrade.rs` refuses before any migration runs.
+
+| | |
+|---|---|
+| SQLite | It waits a second, and takes the file for itself, which fails while any other connection is open. Loose types would let an old copy write rows that no new one can read. |
+| PostgreSQL | It locks `tickets` for a second, and looks whether a reader waits. Every release reads that table ten times a second. |
+| Not chosen | Names of sessions: only the release has them, and a pooler's idle ones would refuse for minutes. The note of uptime: a copy writes it only while requests come. |
+
+Shown with the release's own program, on both: the new one exits with 2, and the old one stays healthy. Three new ones that then start at once all serve.
+
+**No look can find every copy.** On SQLite an old one has no connection for its first 100 ms, and a paused one shows on neither database. The second's wait finds the first kind. For the rest, the migration renames `league.key`,
+which every release reads on each new connection, and drops the connection without. A `CHECK` on the nonces' type was the other option, and would have left the old copy its note of uptime.
+Shown with the release's program on SQLite, once each: started just before the new one, it had no file open, and the new one refused. Paused there, it woke after the migration, answered 503, and opened no file.
+On PostgreSQL a paused copy keeps its connections, and fails on the types. A `pg_dump` that begins in that second is taken for a copy. Two new copies that start together on SQLite may refuse each other, which was not tried with the wait.
+
+### `9_lean`, read for what it could lose
+
+| | |
+|---|---|
+| **A placing is now known by its position.** If an operator had deleted one player's rows, the later seats got their neighbours' places, for good. If it had deleted old races, their placings left each history in silence. | It now refuses, and changes nothing: `placings_that_would_go_…` |
+| Migrations 4 to 8 commit one by one. If 9 then fails, a release before protocol 6 can't open the tables. | Documented. One transaction round all would need a lock of its own, since `sqlx` lets go of its lock before that commit. |
+| An operator's grants, indexes and triggers go with the old tables. | Documented, not tested. |
+| A face of four bytes becomes two of two, so half of a player's remembered rivals go at its next race. | Left. It only affects who is matched. |
+| Notes, names and builds in the JSON that it writes | Safe: a note is one of five words, no name goes there, and a build's quotes are escaped. |
+
+## `ranked`
+
+It has the release's `folder.rs` and `outbox.rs`, with an `Event` for each message. `join --league` is built on it. The tests are in `crates/guide/tests/member.rs` and `crates/ranked/src/folder/tests.rs`.
+
+| fix | how | test |
+|---|---|---|
+| D238 | The agent begins a `Launch` before anything is bound. `poll` beats for it, and dropping the member ends it. `Race::start` and `Race::seating` go by `Seating`. | `a_second_launch_is_kept_out_…` |
+| D237 | A locked folder opens beside a frozen racer. Otherwise it is tried for 4 s, for a member that has just been dropped. | `a_launch_beside_a_frozen_game_…`, `a_folder_that_another_process_has_…` |
+| R661, R861 | The agent decides, so that it holds for `follow`, `end_race` and `queue` in every binding. Passed over and with no result, it writes no `over`, lets go of key and folder, and fails with `Replaced`. | the first of those. **`follow`'s other way in, by the player's ending, has none** |
+| L440 | `offer` saves the link. | `a_link_is_saved_with_its_race` |
+| L445 | The first meeting waits, and can be closed. | `a_first_launch_with_no_key_…` |
+| W254, L234 | `gave_up` is the last race with the league's call, and only if the disk says that it has no result. | `the_last_race_is_no_stray_name_…` |
+
+A rejoin over ICE whose result is saved is marked over before that is passed on. So a second crash within 10 s passes nothing on.
+
+## The rest
+
+| | |
+|---|---|
+| C | Six functions end in `_v3`. Five structs are new and none has changed, so the layout's hash was pinned anew. A peer that is freed is followed first, in case it was replaced. |
+| C# | A `League` has no callbacks, and its handle is never given out again. So it needs no lock: the handle is `readonly`, and a second `Dispose` is told `BadHandle`, and ignores that. |
+| A tab, W257 | It also asks the league for the result, so its rivals may have gone. A native player in a league fills no gap in a tab's replay: its `Reel` would need the call's relays. |
+| A tab, D481 | A paper's id is a hash of its file, and one with no receipt is only ever added. The shelf is the one of a link's races. |
+| A tab, D663 and R864 | The pin is in the tab's own storage too, and a rejoin waits for no database. A new tab waits 10 s. It then refuses if it can't read the pin, and warns if it can't read its key. |
+| A tab, D664 and L215 | The proof is in the locker, as for a link. It checks by `check_if_due`, hands in the newest first, and renews one receipt at each look. |
+| `deploy` | As the scale work had it, but the prober asks for `/v1/league`, which keeps a quiet league's hearings going. `.ci/stack` has a turn of its own in the gate, of about three minutes. |
+| The load | Each seat's file has its own signature, and others at random up to a quorum. The audit demands all of them in the kept result. The number of filings was not measured. |
+| The documents | The scale work's pages with the release's facts. The table of the peak is gone, since it was of a cheaper service. P119 on are "Not checked". |
+
+## Tested
+
+One run each, at the lowest priority on a full machine. `league`, `ranked`, `online`, `c` and `guide` were not optimised. The scripts had the release's `skidline` before these programs.
+
+| | |
+|---|---|
+| `service` on SQLite; on PostgreSQL without errands | 240 of 240; 244 of 244. By errands on PostgreSQL it passed before the migration's last two changes |
+| Unit tests of `league`, `ranked`, `online`; the guide's `member` and `ranked`; C's `binding` | 65, 8, 10; 7 and 4; 2 |
+| 22 of the 45 cases of `cases.py`: those with a real `join`, of upgrades, of promotions, and four of backups | All pass, after the change below |
+| The three `fixtures/saved-by-*/check.sh` | All hold |
+| `ordeals.py`, the release's database with 110,011 races, killed until it gets through | Whole on SQLite and on PostgreSQL, each after 22 kills |
+| By hand: two of `ranked.c` and one of `Ranked.cs` in a league on loopback; the new case of `Misuse.cs` | One race, counted; passes |
+| `.ci/python`. Clippy of `league`, `ranked`, `online`, `net`, `c` and `guide`, of the page for a browser, and of Bevy with `league` and its example | pass |
+
+Each test that is named on this page was seen to fail with its change taken out, but for `a_migration_that_is_cut_short_…`, the full lane's, `promotion_*` and the release's own.
+A first round of that broke every new league by mistake, and only its tests of upgrades count.
+
+**What failed.** At first ` FOR UPDATE` had been lost from SQLite's dialect, which stopped every hearing, and the placings were served in another order.
+`promotion_as_planned` failed once, with `stale`: a result was on its way as the copy met the new server. That is the release's rule against replays, which the case was written without.
+
+### Tests that were changed, for someone else to check
+
+- "Let a request be stale once in a promotion" is that case's change.
+- `league load` and `lost_answers.py` no longer demand that a race's receipts have one folio, since further signatures are filed later. The load demands every signature instead.
+- "Pin the layout with the league's structs".
+- `an_upgrade_that_is_cut_short_is_reviewed_from_its_beginning`, a known issue of L1032, is gone, since no old copy runs then. `no_table_is_rewritten_while_an_older_copy_runs` and `a_migration_that_is_cut_short_…` are in its place.
+- `an_upgrade_is_an_outage_whose_hearings_are_reviewed` opens the release's file, and `long_upgrade` begins at migration 8.
+- Those that look into the tables name the new columns: in `queue.rs`, `verdicts.rs`, `known_issues.rs`, `abandoned.rs`, `slow.rs`, `uptime/tests.rs` and `cases.py`. `paused_matcher` gives its copy a player of its own.
+
+## Left, in order
+
+1. **No browser has loaded the page since this changed it,** not even for a link: `race.js`, `recorder.js`, `locker.js` and `database.js` changed too. Run `.ci/browsers` whole. `league_missed_result` and `league_stuck_database` are new, and may be wrong themselves. D481 and L215 have no test in a tab.
+2. **`league load` has not run with its new files and its new audit.** Run `.ci/league`, and `.ci/league-faults` whole.
+3. **Never run on this code:** `.ci/stack`; the four `league_*` worlds of `.ci/nat`; the rig's ranked races; `.ci/bevy`, `.ci/packages`, `.ci/libraries`, `.ci/ports` and C's `programs`; `.ci/strangers`, whose lock has moved; `riders.py`, `lost_answers.py`, `peak.py` and the other ordeals; the old bugs' reproducers, of which some read the old tables. Then the whole gate.
+   As it lands, delete `journal/unreleased.md`, and the words on cut C in [the list of these pages](README.md).
+4. **Someone who wrote none of it** must check the changed tests above, and hold the promises against a record of clients under load and faults.
+5. **Tests that are missing:** `follow` with an ending of `Replaced`, and the outage of a swamped gate, of too many papers, and of rows that stay held.
+6. **The cost.** The rules are kept in their dear form, and nothing is measured: a filing for each seat's further signatures, a second request and a commit for each call, eight rows of `lives`, and a commit for each page.
+   Shedding now reopens hearings, so overload must be shed before a paper is. Free keys can cause it. Give `docs/league.md` its figures again.
