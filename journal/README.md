@@ -50,6 +50,12 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [league](league.md) | The league keeps everything in one database, so any copy may die. |
 | | [ratings](ratings.md), [receipts](receipts.md) | A race is one run and not seven duels, and a receipt names a commit so that one short request checks them all. |
 | | [the-last-seat](the-last-seat.md), [hearings](hearings.md) | A log counts until it leaves one seat alone, and silence only while requests reach the league. |
+| | [member](member.md) | A player's part in a league is one polled library. A leaver moves to another thread only if its game says that it may. |
+| | [deploying](deploying.md) | Debian's programs run a whole league, with three databases, and two guards against a promotion that loses data. |
+| | [near-races](near-races.md), [league-at-scale](league-at-scale.md) | Players time the league's relays, and each copy matches its own players first. |
+| | [league-at-its-peak](league-at-its-peak.md) | Results, checks and summaries ride on the next entry, and a ticket is shared only once its own copy has passed it over. |
+| | [checks-in-a-race](checks-in-a-race.md) | A player checks its receipts every 30 s in a race too, at the price of the aim for requests. |
+| | [lean-tables](lean-tables.md) | A race is three packed rows, a ticket is written only if it waits, and no batch waits for a lock. |
 | | [abandoned-races](abandoned-races.md) | An abandoned race is rated as it last stood. Whoever likely quit was fined, until that hit the innocent too often. |
 | **The code** | [structure](structure.md) | One owner for each piece of state. |
 | | [builds](builds.md) | A quick profile and gate, and the protocol as a crate. |
@@ -90,21 +96,8 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [final-figures](final-figures.md) | The simulated figures on a fresh seed, beside version 4 and GGRS. |
 | [promises-on-9ac88b22](promises-on-9ac88b22.md), [promises-on-efde7019](promises-on-efde7019.md), [promises-on-8093685b](promises-on-8093685b.md), [promises-on-5b4cea25](promises-on-5b4cea25.md), [promises-past-runs](promises-past-runs.md) | The promises, checked on the releases of versions 5 and 6. |
 | [version-6](version-6.md), [when-a-leaver-may-go](when-a-leaver-may-go.md), [one-more-word](one-more-word.md), [detours](detours.md), [sticks](sticks.md) | What is behind the fixes of version 6. |
-| [join](join/README.md) | How two trees became version 7, and what was nearly lost: [the rules](join/the-rules.md), [the lab](join/checker-and-tables.md), [the model and the audit](join/model-and-audit.md), [sockets and folders](join/sockets-and-folders.md), [the transports](join/transports.md), [the lobby and the page](join/lobby-and-page.md), [the bindings](join/bindings.md) and [saved files](join/saved-files.md). |
+| [join](join/README.md) | How two trees became version 7, and what was nearly lost: [the rules](join/the-rules.md), [the lab](join/checker-and-tables.md), [the model and the audit](join/model-and-audit.md), [sockets and folders](join/sockets-and-folders.md), [the transports](join/transports.md), [the lobby and the page](join/lobby-and-page.md), [the bindings](join/bindings.md), [the league](join/league.md) and [saved files](join/saved-files.md). |
 | [second-reading-of-version-7](second-reading-of-version-7.md) | Each test, limit and checker that changed or went in that version. |
-
-## Decisions whose code is not in the tree yet
-
-[unreleased](unreleased.md) says where it is, and why.
-
-| page | the decision |
-|---|---|
-| [member](member.md) | A player's part in a league is one polled library. A leaver moves to another thread only if its game says that it may. |
-| [deploying](deploying.md) | Debian's programs run a whole league, with three databases, and two guards against a promotion that loses data. |
-| [near-races](near-races.md), [league-at-scale](league-at-scale.md) | Players time the league's relays, and each copy matches its own players first. |
-| [league-at-its-peak](league-at-its-peak.md) | Results, checks and summaries ride on the next entry, and a ticket is shared only once its own copy has passed it over. |
-| [checks-in-a-race](checks-in-a-race.md) | A player checks its receipts every 30 s in a race too, at the price of the aim for requests. |
-| [lean-tables](lean-tables.md) | A race is three packed rows, a ticket is written only if it waits, and no batch waits for a lock. |
 
 ## Decisions that were replaced
 

@@ -1,7 +1,5 @@
 # Checking receipts in a race
 
-**Its code is not in the tree yet.** This page is of [work that is only in the history](unreleased.md).
-
 **The problem.** The last release promised that `join` asks about its papers every 30 s. To get a race [down to 10 requests](league-at-its-peak.md), a race put that off for up to two minutes.
 That promise may not get weaker, so it comes before the aim.
 

@@ -1,7 +1,5 @@
 # Deploying a league
 
-**Its code is not in the tree yet.** This page is of [work that is only in the history](unreleased.md).
-
 Nothing deployed the league: there was no unit, dashboard or alert, and each operator had to find out how to fail over without losing a receipt. `deploy/stack` is the answer.
 
 ## The programs

@@ -1,7 +1,5 @@
 # The league at its peak
 
-**Its code is not in the tree yet.** This page is of [work that is only in the history](unreleased.md).
-
 ## The problem
 
 The aim is 2,500 races a second on 32 cores, with 5,000 pages a second beside them. [Nothing had run above 200](league-at-scale.md), where a race took 29 requests, against an aim of 10.

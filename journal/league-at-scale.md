@@ -1,7 +1,5 @@
 # Towards 2,500 races a second
 
-**Its code is not in the tree yet.** This page is of [work that is only in the history](unreleased.md).
-
 ## The problem
 
 One copy at a time matched, under one lock, so a distant copy delayed everyone. A player's page counted all who were ahead, which is 950 ms among 5 million. A copy could not find a new primary, checked

@@ -1,7 +1,5 @@
 # Lean tables, with modes and seasons
 
-**Its code is not in the tree yet.** This page is of [work that is only in the history](unreleased.md).
-
 ## The problem
 
 A race of eight cost PostgreSQL 2.3 ms and 41 kB of WAL, and kept 10 kB. The aims are 1 ms, 10 kB, and 2 kB beside the paper. It wrote about 60 rows, with keys in hex.

@@ -1,7 +1,5 @@
 # One member for every game
 
-**The code of the member is not in the tree yet:** it is [only in the history](unreleased.md). What this page says of leavers and of packaging is in the tree.
-
 **The problem.** All that a player does in a league was inside `skidline join`. Another Rust game had a `BlockingClient`, with no NAT traversal, no outbox and
 no rejoin. C and C# had nothing, and their parties needed open ports.
 

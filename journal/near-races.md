@@ -1,7 +1,5 @@
 # Near races
 
-**Its code is not in the tree yet.** This page is of [work that is only in the history](unreleased.md).
-
 ## The problem
 
 The client measured nothing, and the league named nowhere to measure to. So by default a race was drawn from the whole world: in `skidline league world`, its worst pair was 138 ms apart at the median, and one race in seven had its halves an ocean apart.

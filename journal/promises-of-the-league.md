@@ -1,7 +1,5 @@
 # The league's promises, with lean tables
 
-**Its code is not in the tree yet.** This page is of [work that is only in the history](unreleased.md).
-
 A check by someone who wrote none of it, on 2027-01-08, at a load of 55 to 90 on 32 cores. [The promises](../docs/promises.md) are P50 to P58, and P88 to P102.
 
 ## What was missing

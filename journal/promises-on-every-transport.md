@@ -1,7 +1,5 @@
 # The promises, on every transport
 
-**The races over ICE and TURN were a league's, and that code is not in the tree yet:** it is [only in the history](unreleased.md).
-
 A check of [the promises](../docs/promises.md) by someone who wrote none of the product, on 2027-01-09. The code was "Keep the log whole when the audit spoils a vote", in a release build.
 It shared 12 cores of a machine of 32, at a load of up to 143. The rig and the audit first had to learn more than eight seats, and the rig `join`.
 

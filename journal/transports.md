@@ -1,7 +1,5 @@
 # ICE in the commands, and what each transport costs
 
-**A league's races over ICE are not in the tree yet:** they are [only in the history](unreleased.md). The transport is.
-
 [The transport](ice.md) needs an introducer and relays. This is how a league's races get them, what the tests behind routers found, and what `tools/transports/run` measured.
 
 ## How a league's seats meet

@@ -15,8 +15,8 @@ The conflicts were the easy part. What did harm was a fix that merged cleanly an
 | cut | has | |
 |---|---|---|
 | A | the rules, the lab, `net`, the tools, rapier and the specification | Has the gains in stall and lag. It was the fallback |
-| **B** | and ICE, parties, the lobby and their bindings | Chosen. The league stays the released one, on version 7 |
-| C | and the league's tables and queue, `ranked` and `deploy` | It could open no released league, and lands only whole. It is [still only in the history](../unreleased.md) |
+| **B** | and ICE, parties, the lobby and their bindings | Came first, with the released league on version 7 |
+| C | and the league's tables and queue, `ranked` and `deploy` | It could open no released league, and its parts need one another. So it [came later, and whole](league.md) |
 
 ## The parts
 
@@ -29,6 +29,7 @@ The conflicts were the easy part. What did harm was a fix that merged cleanly an
 | [transports](transports.md) | Fixes that the new ICE lacked, and the worlds behind routers. |
 | [lobby-and-page](lobby-and-page.md) | The lobby, `join` and the page, the queues of their tests, and the page's dead ends. |
 | [bindings](bindings.md) | Fixes that had not reached parties and leavers in C, C# and Bevy, and what their builds cost. |
+| [league](league.md) | The lean tables, the queue, `ranked` and `deploy` under the release's rules, and what their first runs found. |
 | [saved-files](saved-files.md) | What was saved of protocol 6 and why, and the released league on version 7. |
 
 [The countersignature](../countersigning.md) and [one launch](../one-launch.md) were decided along the way. [A second reading](../second-reading-of-version-7.md) lists each test that changed or went.
