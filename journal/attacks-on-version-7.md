@@ -32,8 +32,20 @@ Its admission [wanted words](bugs/W314-two-restarts-undo-frames.md#beside-holder
 The last is built, since it is just what a holder must do. None of the 627 broke a promise with it. The row `a-late-input-and-two-restarts` has the race.
 The model's claim had to change: a witness has decided the frame, or holds all its cells if it has no drop. It is now made of every settled frame, and not only the last. With the model's usual reach of two frames for an acknowledgement no mutant of this rule broke anything, so it runs with the real reach too.
 
-What is left is the price of holders. After a cut the admission waits a round trip for the others to acknowledge that seat's cells, and after a naming it waits for the strike.
-Among five at 120 ms, with restarts 0.86 s apart beside a cut, that loses 6 results of 6 which version 6 has, and which the unchecked variant had in its one run. A new process takes over what is acknowledged after a naming too, so to count that should be safe. It was not tried by itself. The races are in [data/attacks-on-version-7](data/attacks-on-version-7).
+That still lost more than version 6. After a cut the admission waited a round trip for the others to acknowledge that seat's cells, and after a naming it waited for the strike. Both waits are gone:
+
+- **What is acknowledged after a naming counts,** since a new process takes that over too.
+- **No witness is wanted of a cell that too few hold.** A frame on holders needs half of the members besides the dead for each cell, and the cells of a seat that was cut off have not had them. The wrong guess was that any cell which is signed may have been settled.
+
+The first draws were not kept. These are of [`draw.py`](data/attacks-on-version-7/draw.py), with one race each. The two changes were measured together, and each has a unit test that fails without it.
+
+| races with no result | version 6 | before | now |
+|---|--:|--:|--:|
+| 630 draws of seed 1 | 55 | 59 | 53 |
+| `two-restarts-beside-a-cut-among-five`, which is a row | 0 of 20 | 6 of 6 | 0 of 20 |
+| [the same among four](data/attacks-on-version-7) | 0 of 20 | 6 of 6 | **1 of 20** |
+
+In the one that is lost, all have prevoted before the cut ends, and the second seat dies 230 ms after that, before a prevote has been sent to it again. The rest of the losses are restarts that come too close for any version ([X3](bugs/X-no-fix.md)), of which each loses some that the other does not.
 
 ## Two finds in a mend for full lines
 
