@@ -22,6 +22,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [strikes](strikes.md) | When verdicts can't decide, all halt, and the log strikes seats out after one frame. |
 | | [leaving](leaving.md) | A leaver stays a member until the rest can spare it. |
 | | [countersigning](countersigning.md) | A seat that is out at the last frame keeps its place only by signing for it. |
+| | [closed-windows](closed-windows.md) | A window that closes in a standstill stays closed. |
 | | [fixed-places](fixed-places.md) | Teams are signed at the start, and a finisher's place when it leaves. |
 | | [fair-standings](fair-standings.md) | Each checkpoint vote says whether a race may be rated by it, and a duel stops without such votes. |
 | | [restarts-in-turn](restarts-in-turn.md) | After a split vote the smaller side goes over at once, so admissions don't pile up. |

@@ -1,0 +1,45 @@
+# A window that has closed stays closed
+
+## The problem
+
+In `away-while-restarts-stop-the-finish`, seats 5 and 6 are dead for 16 s while new processes hold the race up. Version 6 gave no result in 30 races of 30. Version 7 finished 10 of them, and removed neither seat.
+Seat 5 had been out for 200 frames, came back, countersigned, and was fourth of eight. Six voters had been in touch all that time, and each had seen its window close.
+
+That was filed under [X8](bugs/X-no-fix.md), "no quorum saw it away". But a quorum had. The wrong assumption was **that a closed window reaches the roll before the seat can come back.** It does while frames run.
+In a standstill no mark is signed, and the first datagram from the seat set every count back to 0. Version 6 has the same hole: in `back-too-late-from-a-standstill` it keeps three seats that were cut off for 13 s.
+
+## The rule
+
+A voter that has missed a seat for its window goes on saying so until the roll has had those marks (`Witness::too_late`). There are then three cases.
+
+| when the race goes on, the seat | what removes it |
+|---|---|
+| is out, or still active, with frames to come | The marks. The roll now times out an active seat too, and does not count it among those who might hear it. |
+| is awaited at the finish | It is overdue as before, and its countersignature is not taken in. |
+| drove in the last frame | A record from the frame after the last. It keeps its place if it had crossed the line, as it would in a running race. |
+
+Voters can differ on a seat that is back just as its window closes. Each gives way after 60 decided frames, or at the finish after a leader's round has failed. So a split costs time, and no result.
+
+## The options
+
+| | outcome |
+|---|---|
+| Refuse to admit a seat that is too late | Built first. No wrong answer, but no result either: it is the late seat's answer that lets the other new processes past their last lives' words. |
+| Hold the window closed for good | A split of the voters would leave the seat neither in nor out. Not built. |
+| Let the log remove it in the standstill | That would end [R22](bugs/R22-new-process-may-not-halt.md) after 10 s too. But a seat that is only cut off may have settled frames on the words of the dead, and they would be undone. Not built. |
+| Leave a seat that drove in the last frame alone | Its place is right either way if it has crossed the line. But P15 says that it is removed, and one that has not crossed must be last. |
+| Date the last case by the certificate | It removed a seat that had seen the finish (`paused-just-after-the-finish`). It now goes by the voter's own last frame, and spares a seat that voted on it and then went. |
+
+The model found that one liar of five could keep an active seat, since that seat's own mark counted as one that hears it.
+
+## What it costs
+
+`replay` can't confirm the removal of a seat that drove in the last frame, since no input shows it. It accepts one, as it does a forfeit or a strike ([X11](bugs/X-no-fix.md)).
+
+Two released tests demanded the hole. In `resigned-and-recovered` a seat that is paused for 31 s had to get the result. It must now be removed, and `resigned-and-recovered-in-time` has the old demand for a pause within the window.
+A test of the roll had `expired` remove no active seat, which it now demands of version 6 alone.
+
+## What is left
+
+A window runs only at a voter that is in touch with a quorum. In `window-stops-in-a-standstill` four of eight are paused for 14 of the 20 s for which a seat is dead. To them it looks the same as a seat that died a second before they woke.
+Only the seat's own disk could tell, and it may be empty.
