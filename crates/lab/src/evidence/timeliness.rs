@@ -10,6 +10,7 @@ use skidline_sync::{Frame, PerSeat, Roster, Seat, Seats};
 use super::facts::{Fact, Sources};
 use super::holds::Holds;
 use super::lines::{DELTA, Lines, Link};
+use super::quorums::Quorums;
 use super::{FOREVER, Front, SECOND, Spans, Us, quorum, us};
 use crate::scenario::{Fault, FaultKind, Lie, Scenario};
 use crate::trace::{Entry, Outcome};
@@ -330,16 +331,13 @@ impl Field<'_> {
 
         let touch = in_touch(Link::Timely);
         let able = voters & lines.workable;
-        let mut quorums = quorums(able, &touch, |group| {
-            self.seats - overdue - group.iter().flat_map(|seat| state.knows[seat]).collect()
-        });
-        quorums.retain(|&group| !(group - state.staying).is_empty());
+        let taken_for_members = PerSeat::from_fn(|seat| self.seats - overdue - state.knows[seat]);
+        let quorums = Quorums::new(able, &touch, &taken_for_members, state.staying);
         let beside_a_quorum = |touch: &PerSeat<Seats>| {
-            (self.honest - away)
-                .filter(|seat| quorums.iter().any(|&group| (group - touch[seat]).is_empty()))
+            (self.honest - away).filter(|seat| !quorums.among(touch[seat]).is_empty())
         };
         let near = beside_a_quorum(&touch) & lines.workable;
-        let timely = near & awake & (members | quorums.iter().flat_map(|it| *it).collect());
+        let timely = near & awake & (members | quorums.among(able));
 
         let heard = in_touch(Link::Heard);
         let reachable = near | (beside_a_quorum(&heard) - named);
@@ -409,19 +407,4 @@ impl Field<'_> {
             audience,
         }
     }
-}
-
-/// Groups of `voters` that are all in `touch` with one another, and a quorum of the members that they know of.
-fn quorums(voters: Seats, touch: &PerSeat<Seats>, members: impl Fn(Seats) -> Seats) -> Vec<Seats> {
-    let is_quorum = |&group: &Seats| {
-        let members = members(group);
-        group.iter().all(|seat| (group - touch[seat]).is_empty())
-            && (group - members).is_empty()
-            && group.len() >= quorum(members)
-    };
-    let mut groups = vec![Seats::NONE];
-    for seat in voters {
-        groups.extend(groups.clone().into_iter().map(|group| group.with(seat)));
-    }
-    groups.into_iter().filter(is_quorum).collect()
 }
