@@ -7,6 +7,7 @@
 //! The [`game`] is the karts, unless the plan is given another.
 
 pub mod check;
+pub mod cores;
 mod evidence;
 pub mod figures;
 #[cfg(test)]

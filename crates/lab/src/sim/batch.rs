@@ -34,7 +34,7 @@ pub fn run_many(
     out: Option<&Path>,
     mut each: impl FnMut(usize, &Report),
 ) -> Result<Summary, RunError> {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let cores = crate::cores::count();
     let next = AtomicUsize::new(0);
     let claim = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&race| race < races);
     thread::scope(|scope| {

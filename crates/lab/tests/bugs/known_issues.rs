@@ -3,6 +3,7 @@
 //!
 //! A race belongs here only if it fails on most seeds, or any change of timing would flip its test. `SEEDS=N` counts them.
 
+use skidline_lab::cores::on_all_cores;
 use skidline_lab::figures::Figure::{LagMedianFrames, SkipPercent, StallPercent};
 
 use crate::demand::Demand::{self, *};
@@ -28,13 +29,16 @@ fn flaws(races: &[(&str, Demand)]) -> Option<Vec<String>> {
             demand.flaw(&race)
         };
         if let Some(seeds) = crate::seeds_asked_for() {
-            println!("{name}: {} of {seeds} fail", (0..seeds).filter_map(flaw_of).count());
+            println!(
+                "{name}: {} of {seeds} fail",
+                on_all_cores(0..seeds, flaw_of).iter().flatten().count()
+            );
         }
         let flaw = (0..reproducer.seeds).find_map(flaw_of);
         println!("{name}: {}", flaw.as_deref().unwrap_or("holds on every seed"));
         flaw
     };
-    races.iter().map(flaw).collect()
+    on_all_cores(races, flaw).into_iter().collect()
 }
 
 macro_rules! known {

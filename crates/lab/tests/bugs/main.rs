@@ -8,10 +8,12 @@ mod race;
 mod table;
 mod twelve;
 
+use std::cmp::Reverse;
 use std::sync::Mutex;
-use std::{env, fs, thread};
+use std::{env, fs};
 
 use race::Reproducer;
+use skidline_lab::cores::on_all_cores;
 use table::{ROWS, Row};
 
 #[test]
@@ -40,7 +42,8 @@ fn a_race_that_a_quorum_cannot_move_names_who_holds_it_up() {
     for name in ["restart-beside-a-liar-of-four", "a-restart-loses-its-second-link"] {
         let reproducer = Reproducer::load(name);
         let flaw = |index| demand::Demand::ToldWho(0).flaw(&reproducer.run(index));
-        assert_eq!((0..reproducer.seeds).find_map(flaw), None, "{name}");
+        let flaws = on_all_cores(0..reproducer.seeds, flaw);
+        assert_eq!(flaws.into_iter().flatten().next(), None, "{name}");
     }
 }
 
@@ -60,20 +63,17 @@ fn hold(seeds: fn(&Row, &Reproducer) -> usize) {
         let reproducer = Reproducer::load(row.race);
         (row, asked.unwrap_or_else(|| seeds(row, &reproducer)), reproducer, Mutex::new(Vec::new()))
     }));
-    let races = Mutex::new(rows.iter().flat_map(|it| (0..it.1).map(move |index| (it, index))));
-    let next = || races.lock().unwrap().next();
-    thread::scope(|scope| {
-        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
-            scope.spawn(|| {
-                while let Some(((row, seeds, reproducer, flaws), index)) = next() {
-                    let flaw = row.flaws(&reproducer.run(index));
-                    let mut flaws = flaws.lock().unwrap();
-                    flaws.push(flaw);
-                    if flaws.len() == *seeds {
-                        println!("{}", summary(row, &flaws));
-                    }
-                }
-            });
+    let mut races = Vec::from_iter(rows.iter().flat_map(|it| (0..it.1).map(move |nth| (it, nth))));
+    // The longest begin first, so that no core is left with one at the end.
+    races.sort_by_key(|((row, _, reproducer, _), _)| {
+        Reverse((row.slow.is_some(), reproducer.size()))
+    });
+    on_all_cores(races, |((row, seeds, reproducer, flaws), index)| {
+        let flaw = row.flaws(&reproducer.run(index));
+        let mut flaws = flaws.lock().unwrap();
+        flaws.push(flaw);
+        if flaws.len() == *seeds {
+            println!("{}", summary(row, &flaws));
         }
     });
     let failed =

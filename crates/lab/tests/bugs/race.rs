@@ -44,6 +44,11 @@ impl Reproducer {
         }
     }
 
+    /// About how much work one race is: each seat talks to each other for so many seconds.
+    pub fn size(&self) -> usize {
+        self.scenario.seconds as usize * self.scenario.players.pow(2)
+    }
+
     /// The same race as number `index` of `skidline sim` with its seed. Several seeds take turns.
     pub fn run(&self, index: usize) -> Race {
         let count = self.found_with.len();

@@ -1,5 +1,6 @@
 //! A big state comes as fast as the lines allow, and costs those who serve it nothing.
 
+use skidline_lab::cores::on_all_cores;
 use skidline_lab::figures::Figure;
 use skidline_lab::plan::Plan;
 use skidline_sync::Seats;
@@ -7,13 +8,13 @@ use skidline_sync::Seats;
 use crate::race::{Race, plans, seat};
 
 fn rejoins_within(uplink_kbit: f64, limit_ms: f64) {
-    for Plan { mut scenario, seed, .. } in plans("more/big-state", 2) {
+    on_all_cores(plans("more/big-state", 2), |Plan { mut scenario, seed, .. }| {
         scenario.network.uplink_kbit = uplink_kbit;
         let race = Race::run(&Plan::new(scenario, seed));
         race.untouched(Seats::USUAL.without(seat(6)));
         let figures = [Figure::RejoinMs, Figure::StallPercent].map(|it| race.figure(it));
         assert!(figures[0] <= limit_ms && figures[1] < 1.0, "{figures:?}");
-    }
+    });
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A bad connection hurts only its owner, and a late input costs no more than itself.
 
 use skidline_kart::Skidline;
+use skidline_lab::cores::on_all_cores;
 use skidline_lab::plan::Plan;
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
@@ -65,16 +66,16 @@ fn a_dropped_input_does_not_let_go_of_a_held_button() {
 
 #[test]
 fn no_bystander_loses_an_input_while_one_seat_or_two_spike() {
-    for (spiking, seed) in
-        [&[3][..], &[0, 1], &[2, 6]].into_iter().flat_map(|it| (1..=3).map(move |seed| (it, seed)))
-    {
+    let races =
+        [&[3][..], &[0, 1], &[2, 6]].into_iter().flat_map(|it| (1..=3).map(move |seed| (it, seed)));
+    on_all_cores(races, |(spiking, seed)| {
         let table = |seat| format!("{{ seat = {seat}, spike_every_s = 2, spike_ms = 120 }}");
         let tables = Vec::from_iter(spiking.iter().map(table)).join(", ");
         let race = Race::run(&metro(20, &format!("seat = [{tables}]"), seed));
         assert!(spiking.iter().any(|&index| !race.drops(7, index).is_empty()));
         assert_eq!(race.removed(), Seats::NONE);
         race.untouched(Seats::USUAL - seats(spiking));
-    }
+    });
 }
 
 #[test]
@@ -90,11 +91,12 @@ fn no_bystander_loses_an_input_when_two_lines_fail_at_the_same_moment() {
 
 #[test]
 fn no_bystander_loses_an_input_among_players_at_home() {
-    for plan in ["wifi", "home", "more/cellular"].into_iter().flat_map(|name| plans(name, 2)) {
+    let homes = ["wifi", "home", "more/cellular"].into_iter().flat_map(|name| plans(name, 2));
+    on_all_cores(homes, |plan| {
         let race = Race::run(&plan);
         assert_eq!(race.removed(), Seats::NONE);
         race.untouched(plan.scenario.bystanders());
-    }
+    });
 }
 
 #[test]

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use skidline_lab::cores::on_all_cores;
 use skidline_lab::plan::Plan;
 use skidline_lab::trace::{Entry, Outcome};
 use skidline_sync::{Hash, RaceResult, Seats};
@@ -15,7 +16,7 @@ const POOR: usize = 4;
 const RETURN: Duration = Duration::from_secs(2);
 
 fn a_full_queue_hurts_only_its_owner(name: &str) {
-    for plan in plans(name, 5) {
+    on_all_cores(plans(name, 5), |plan| {
         let race = Race::run(&plan);
         race.all_raced_on();
         race.untouched(Seats::USUAL.without(seat(POOR)));
@@ -43,7 +44,7 @@ fn a_full_queue_hurts_only_its_owner(name: &str) {
             let after = Duration::from_micros(back - drained);
             assert!(after <= RETURN, "back {after:?} after transfer {fault} drained");
         }
-    }
+    });
 }
 
 #[test]
@@ -63,7 +64,7 @@ fn a_full_uplink_hurts_only_its_owner() {
 
 #[test]
 fn lost_disks_and_late_starters_do_not_run_the_race_again() {
-    for plan in plans("findings/second-result", 5) {
+    on_all_cores(plans("findings/second-result", 5), |plan| {
         let race = Race::run(&plan);
         let files = race.record.results.0.iter().flatten();
         let statements = files.map(|text| RaceResult::from_json(text).unwrap().statement);
@@ -73,11 +74,11 @@ fn lost_disks_and_late_starters_do_not_run_the_race_again() {
             let signed = race.find(index, |it| matches!(it, Entry::Input { .. }).then_some(()));
             assert!(signed.iter().all(|&(t, ())| t < disks_lost), "seat {index} raced again");
         }
-    }
+    });
 }
 
 fn restarts_in_turn_end_with_a_result(name: &str) {
-    plans(name, 10).for_each(|plan| ends_with_a_result_for_all(&plan));
+    on_all_cores(plans(name, 10), |plan| ends_with_a_result_for_all(&plan));
 }
 
 fn ends_with_a_result_for_all(plan: &Plan) {
@@ -104,29 +105,25 @@ fn restarting_all_eight_in_any_order_ends_with_a_result() {
         order.sort_by_key(|&it| Hash::of(&[seed.0 as u8, it.into()]));
         scenario.faults.iter_mut().zip(order).for_each(|(fault, it)| fault.seats = it.into());
     }
-    std::thread::scope(|scope| {
-        for plans in plans.chunks(10) {
-            scope.spawn(|| plans.iter().for_each(ends_with_a_result_for_all));
-        }
-    });
+    on_all_cores(&plans, ends_with_a_result_for_all);
 }
 
 #[test]
 fn a_laptop_that_cannot_keep_up_is_not_removed() {
-    for plan in plans("findings/slow-laptop", 2) {
+    on_all_cores(plans("findings/slow-laptop", 2), |plan| {
         keeps_its_seat(&plan);
-    }
+    });
 }
 
 #[test]
 fn a_laptop_that_falls_far_behind_jumps_to_newer_snapshots() {
-    for mut plan in plans("findings/slow-laptop", 2) {
+    on_all_cores(plans("findings/slow-laptop", 2), |mut plan| {
         // At under half the pace it would end more than half a minute behind.
         plan.scenario.seats[0].step_us = Some(40_000);
         let loads = keeps_its_seat(&plan).loads(POOR);
         let loaded = Vec::from_iter(loads.into_iter().map(|(_, (frame, _))| frame));
         assert!(!loaded.is_empty() && loaded.is_sorted(), "{loaded:?}");
-    }
+    });
 }
 
 fn keeps_its_seat(plan: &Plan) -> Race {

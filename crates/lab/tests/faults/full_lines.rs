@@ -1,5 +1,6 @@
 //! A thin or full uplink costs its owner some lag and the others nothing, and a player who is back has its usual lag.
 
+use skidline_lab::cores::on_all_cores;
 use skidline_lab::figures::{Felt, Figure};
 use skidline_lab::plan::Plan;
 use skidline_lab::scenario::Scenario;
@@ -13,9 +14,13 @@ const SEEDS: u64 = 8;
 /// Races on displays and the network of a public scenario, with the seats, faults and length that `keys` give.
 fn races(network: &str, keys: &str) -> impl Iterator<Item = Race> + use<> {
     let own = Scenario::parse(&format!("game.display_hz = 60\n{keys}")).unwrap();
-    plans(network, SEEDS).map(move |Plan { scenario: Scenario { network, .. }, seed, .. }| {
-        Race::run(&Plan::new(Scenario { network, ..own.clone() }, seed))
-    })
+    let races = on_all_cores(
+        plans(network, SEEDS),
+        |Plan { scenario: Scenario { network, .. }, seed, .. }| {
+            Race::run(&Plan::new(Scenario { network, ..own.clone() }, seed))
+        },
+    );
+    races.into_iter()
 }
 
 fn upload(queue_ms: u32) -> String {
@@ -101,7 +106,7 @@ fn an_uplink_of_400_kbit_carries_a_race_across_the_world() {
 
 #[test]
 fn a_line_that_is_too_thin_does_not_take_its_own_queue_for_an_upload() {
-    for race in plans("findings/two-uplinks-of-300", SEEDS).map(|plan| Race::run(&plan)) {
+    for race in on_all_cores(plans("findings/two-uplinks-of-300", SEEDS), |plan| Race::run(&plan)) {
         for Felt { lost_inputs, lag_frames, .. } in [0, 1].map(|it| felt(&race, it)) {
             assert!(lost_inputs < 300, "out for {lost_inputs} frames");
             assert!(lag_frames < 22.0, "a lag of {lag_frames} frames");

@@ -1,5 +1,6 @@
 //! A poor line costs its owner some lag, and nobody the race.
 
+use skidline_lab::cores::on_all_cores;
 use skidline_lab::figures::Figure;
 use skidline_lab::plan::Plan;
 use skidline_lab::scenario::Scenario;
@@ -117,7 +118,7 @@ fn an_eager_screen_has_less_lag_across_an_ocean_and_settles_nothing_that_is_undo
 
 #[test]
 fn a_seat_whose_only_neighbour_restarts_takes_no_delay() {
-    for plan in plans("holes/a-neighbour-restarts", 10) {
+    on_all_cores(plans("holes/a-neighbour-restarts", 10), |plan| {
         assert!(longest_delay(&Race::run(&plan), 0) <= Some(6), "seed {}", plan.seed.0);
-    }
+    });
 }

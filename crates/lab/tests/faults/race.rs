@@ -54,12 +54,16 @@ pub struct Race {
 
 impl Race {
     pub fn run(plan: &Plan) -> Race {
-        Race::tapped(plan, |_| Passage::Pass)
+        Race::checked(Sim::new(plan), plan)
     }
 
     pub fn tapped(plan: &Plan, tap: impl FnMut(Packet) -> Passage) -> Race {
         let mut sim = Sim::new(plan);
         sim.tap(tap);
+        Race::checked(sim, plan)
+    }
+
+    fn checked(sim: Sim, plan: &Plan) -> Race {
         let Finished { record, hung, .. } = sim.finish();
         let report = Report::of(&record).unwrap();
         // Shown if any later assertion fails.

@@ -15,6 +15,7 @@ mod streams;
 mod twins;
 
 use race::{ALONE, FAR, GANGS, NEAR, Race, THREE, lie, removed_by, seat};
+use skidline_lab::cores::on_all_cores;
 use skidline_lab::figures::Figure;
 use skidline_lab::trace::Entry;
 use skidline_sync::wire::{Message, Part};
@@ -148,17 +149,18 @@ fn an_equivocator_never_hands_over_the_proof_itself() {
 
 #[test]
 fn an_equivocation_at_the_finish_gives_one_outcome_everywhere() {
-    let mut voids = 0;
     let victims = ["[0]", "[0, 2, 3]", "[5, 7]"];
-    for (seed, others) in (0..24).flat_map(|seed| victims.map(|others| (seed, others))) {
+    let races = (0..24).flat_map(|seed| victims.map(|others| (seed, others)));
+    let are_void = on_all_cores(races, |(seed, others)| {
         // The delay moves the proof from before the votes on the result to after them.
         let delay =
             format!("{{ kind = 'delay', seats = [6], at_finish = true, ms = {} }}", seed * 25);
         let lie = lie("equivocate", ALONE, &format!("at_finish = true, others = {others}"));
         let race = Race::run(FAR, 2, seed, &[&delay, &lie]);
         race.assert_one_result_at_all_honest();
-        voids += usize::from(race.cheater().is_some());
-    }
+        race.cheater().is_some()
+    });
+    let voids = are_void.into_iter().filter(|&it| it).count();
     assert!((1..24).contains(&voids), "both outcomes must be tried: {voids} were void");
 }
 
@@ -241,18 +243,18 @@ fn a_lag_switch_aimed_at_one_seat_does_not_get_it_suspended() {
 
 #[test]
 fn double_votes_during_a_dropout_give_one_history() {
-    for seed in 0..12 {
+    on_all_cores(0..12, |seed| {
         let dropout = "{ kind = 'pause', seats = [3], at_s = 1.5, for_s = 1.5 }";
         let race = Race::run(FAR, 6, seed, &[&lie("double_vote", ALONE, ""), dropout]);
         race.assert_finished_by_all_honest();
-    }
+    });
 }
 
 /// Halts that claim too much hold up a suspension for seconds, while inputs go on. Seats that were
 /// kept from voting were then called divergent.
 #[test]
 fn a_long_hearing_makes_no_honest_seat_seem_divergent() {
-    for seed in 1..=6 {
+    on_all_cores(1..=6, |seed| {
         let inflate = lie("frame_ahead", THREE, "at_s = 1");
         let switch = lie("lag_switch", "[4]", "at_s = 1, ms = 400");
         let dropout = "{ kind = 'cut', seats = [2], at_s = 0, for_s = 3 }";
@@ -262,7 +264,7 @@ fn a_long_hearing_makes_no_honest_seat_seem_divergent() {
             }
         });
         race.assert_finished_by_all_honest();
-    }
+    });
 }
 
 /// The returning seat had no room on its uplink for the inputs that everyone was waiting for, and
@@ -271,11 +273,11 @@ fn a_long_hearing_makes_no_honest_seat_seem_divergent() {
 fn a_seat_that_returns_to_a_frozen_race_gets_its_backlog_through() {
     let world = include_str!("../../../../scenarios/world.toml");
     let network = &world[world.find("[network]").unwrap()..];
-    for seed in 1..=5 {
+    on_all_cores(1..=5, |seed| {
         let dropout = "{ kind = 'cut', seats = [2], at_s = 4.5, for_s = 3 }";
         let race = Race::run(network, 14, seed, &[&lie("frame_ahead", THREE, "at_s = 1"), dropout]);
         race.assert_finished_by_all_honest();
-    }
+    });
 }
 
 /// A peer that no longer had the certified checkpoint among its snapshots thought that it had diverged.
