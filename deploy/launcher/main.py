@@ -91,7 +91,8 @@ def announce(folder: Folder, settings: Settings, parts: list[Part]) -> None:
         "introducer": f"The page is at {url}/play/{unbuilt}\nA tab queues at {url}/play/#league={url}",
         "prometheus": f"Prometheus is at http://{settings.all('prometheus')[0].at()}",
     }
-    print(*(lines[it.kind] for it in parts if it.kind in lines), "All is up. Ctrl-C stops it.", sep="\n")
+    kinds = {it.kind for it in parts}
+    print(*(line for kind, line in lines.items() if kind in kinds), "All is up. Ctrl-C stops it.", sep="\n")
 
 
 def supervisorctl(folder: Folder) -> list[str]:

@@ -20,7 +20,7 @@ KINDS = {
     "prometheus": set(),
 }
 # The kinds of which there are several, and how few will work.
-FEWEST = {"etcd": 1, "database": 2, "relay": 1, "league": 1}
+FEWEST = {"etcd": 1, "database": 2, "relay": 1, "introducer": 1, "league": 1}
 
 
 class Problem(Exception):
@@ -133,4 +133,7 @@ def part_of(kind: str, label: str, fields: Any) -> Part:
             raise Problem(f"the {key} of {name} can't be {value!r}")
         if key.endswith("address") and ipaddress.ip_address(value).is_unspecified and kind != "proxy":
             raise Problem(f"the {key} of {name} can't be {value}, since others reach it there")
-    return Part(kind, label, **fields)
+    part = Part(kind, label, **fields)
+    if kind == "introducer" and not part.is_on_loopback:
+        raise Problem(f"{name} must be on the proxy's loopback, since it takes few callers from any other address")
+    return part

@@ -35,7 +35,9 @@ scrape_configs:
     static_configs:
       # Not /health: a hearing goes on only while requests come as a player's would.
       - { targets: ["https://{{ proxy.public() }}/v1/league"], labels: { instance: proxy, kind: proxy } }
-      - { targets: ["https://{{ proxy.public() }}/play/meet/probe"], labels: { instance: introducer, kind: introducer } }
+    {% for it in introducer %}
+      - { targets: ["https://{{ proxy.public() }}/play/meet/{{ it.slug }}"], labels: { instance: "{{ it.name }}", kind: introducer } }
+    {% endfor %}
     {% for it in relay %}
       - { targets: ["{{ it.public(it.tls_port) }}"], labels: { instance: "{{ it.name }}", kind: relay, relay: "{{ it.label }}" } }
     {% endfor %}

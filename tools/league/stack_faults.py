@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import sys
 import time
+from contextlib import AsyncExitStack
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from typing import Any
@@ -137,7 +138,7 @@ async def hurt_the_rest(stack: Stack, crowd: Crowd) -> None:
     stack.signal(SIGSTOP, "league:2")
     say(f"while the other hangs, after {await crowd.normal():.1f} s")
     stack.signal(SIGCONT, "league:2")
-    for parts in (["proxy", "introducer", "league:2"], ["etcd:1", "etcd:2", "etcd:3"]):
+    for parts in (["proxy", "introducer:1", "introducer:2", "league:2"], ["etcd:1", "etcd:2", "etcd:3"]):
         stack.signal(SIGKILL, *parts)
         say(f"after a kill of {' '.join(parts)}, after {await crowd.normal():.1f} s")
 
@@ -181,6 +182,30 @@ async def keeps_recent_books(proxy: Proxy) -> None:
     assert not await is_kept("books") and not await is_kept("books")
 
 
+async def keeps_each_room_together(stack: Stack, proxy: Proxy) -> None:
+    """Rooms begin while one introducer is down. Their later guests must not be sent to it once it is back."""
+
+    async def probe_gives(status: int) -> bool:
+        return bool((await proxy.get("/play/meet/introducer-1"))[0] == status)
+
+    async def enter(rooms: range) -> int:
+        """Gives how many callers that introducer then has. One may be the proxy's check."""
+        for room in rooms:
+            await guests.enter_async_context(proxy.http.ws_connect(f"{proxy.url}/play/meet/room-{room}"))
+        its = f"sport = {stack.settings['introducer']['1']['port']}"
+        return len((await stack.rig.program("ss", "-Htn", "state", "established", its))[1].splitlines())
+
+    async with AsyncExitStack() as guests:
+        await stack.cut_power("introducer:1")
+        await until(lambda: probe_gives(503), "the prober is not told")
+        await enter(range(24))
+        await stack.do("ctl", "start", "introducer:1")
+        await until(lambda: probe_gives(400), "the proxy does not find it again")
+        assert await enter(range(24)) <= 1, "a room is split"
+        assert 4 < await enter(range(24, 56)) < 28, "new rooms are not shared out"
+    say("each room has stayed at one introducer")
+
+
 async def check_the_queries(stack: Stack) -> None:
     """Each panel and variable has had something to show, with its labels, and no rule names a metric that nobody gives."""
 
@@ -219,7 +244,7 @@ async def trial(stack: Stack) -> None:
     async with Proxy(stack) as proxy:
         assert "page.js" in await proxy.read("/play")
         assert (await proxy.get("/metrics"))[0] == 404
-        await keeps_recent_books(proxy)
+        await asyncio.gather(keeps_recent_books(proxy), keeps_each_room_together(stack, proxy))
         crowd, bots = Crowd(proxy, 8), Bots(stack, proxy)
         await crowd.normal()
         stack.signal(SIGKILL, "prometheus", "alertmanager", "prober")

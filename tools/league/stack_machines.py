@@ -56,6 +56,7 @@ async def make_mistakes(stack: Stack) -> None:
     for old, new, why in (
         ("port = 8421", "prot = 8421", "league 1 must have just these"),
         ("port = 8422", "port =  8421", "two parts have 127.0.0.1:8421"),
+        ('"127.0.0.1", port = 8432', '"192.168.0.2", port = 8432', "must be on the proxy's loopback"),
         ('address = "127.0.0.3"', 'address = "192.0.2.1"', "this machine does not have that address"),
     ):
         stack.edit(old, new)
