@@ -1,6 +1,7 @@
 // A tab in a league.
 
 import assert from "node:assert/strict";
+import crypto from "node:crypto";
 import fs from "node:fs";
 
 import { HERE, PHONE, SMALL, Tab, chromium, firefox, home, machine, native, out, program, relay, serve, sh, skidline, until } from "./world.mjs";
@@ -35,6 +36,22 @@ const overhear = (tab) =>
       return fetch(request, ...rest);
     };
   });
+
+/** Gives the tab's database that many more papers, of races that the league has never had. Their receipts are looked at first. */
+async function addOldPapers(tab, race, count) {
+  const seed = fs.readFileSync(`${out}/league/league.key`, "utf8").trim();
+  const secret = crypto.createPrivateKey({ key: Buffer.from(`302e020100300506032b657004220420${seed}`, "hex"), format: "der", type: "pkcs8" });
+  const papers = Array.from({ length: count }, (_, at) => {
+    const old = String(at).padStart(race.length, "0");
+    const text = JSON.stringify({ race: old, paper: "0".repeat(64), is_for_a_record: false, state: "finished", since: 0, folio: { book: "0".repeat(16), number: 1 } });
+    const signature = crypto.sign(null, Buffer.from(`skidline league receipt\n${text}`), secret).toString("hex");
+    return { id: `old/${old}`, race: old, kind: "result", file: "{}", call: "null", receipt: JSON.stringify({ text, signature }) };
+  });
+  await tab.page.evaluate(async (league, papers) => {
+    const store = (await import("./database.js")).storeOf("skidline/league", "league");
+    await store((it) => papers.map((paper) => it.add(paper, ["paper", league, paper.id]))[0]);
+  }, (await read("league")).key, papers);
+}
 
 /** Two tabs race two native players, and one is reloaded. The league is down at the finish, and then hears only from a tab that was closed. */
 export async function league() {
@@ -83,6 +100,8 @@ export async function league() {
   const isCounted = async () => (await read(`races/${race}`)).placings?.some((it) => it.key === key && it.place != null);
   await until("the tab's key is placed", isCounted);
 
+  // More than two checks can ask about.
+  await addOldPapers(later, race, 130);
   await kill(league);
   sh(`rm -r ${out}/league; mv ${out}/backup ${out}/league`);
   await later.away(async () => {
@@ -167,7 +186,7 @@ export async function leagueRecord() {
 /** The tab is away at the finish, and its rivals have gone when it is back. The league gives it the result. */
 export async function leagueMissedResult() {
   const [link, start] = await open(5);
-  await start();
+  const league = await start();
   const tab = await Tab.open("Tab", await chromium(), SMALL);
   await tab.enter(link);
   const rivals = ["Ann", "Bob", "Cy"].map(rival);
@@ -177,9 +196,13 @@ export async function leagueMissedResult() {
   const { statement } = JSON.parse(await tab.save("result"));
   assert.equal((await read(`races/${JSON.parse(statement).race}/result`)).statement, statement);
   const receipt = await tab.save("receipt");
-  await tab.page.reload();
-  await says(tab, "#papers", /The league has counted the result/);
-  assert.equal(await tab.save("receipt"), receipt, "a reload has handed it in again, or lost its receipt");
+  // Each new page has the result before it has the receipt, and must not store the one in place of both.
+  await kill(league);
+  for (const _ of ["first", "second"]) {
+    await tab.page.reload();
+    await says(tab, "#papers", /The league has counted the result/);
+    assert.equal(await tab.save("receipt"), receipt);
+  }
 }
 
 /** The database sticks in a race. The tab rejoins with no wait for it, and hands in. A new tab says why it can't queue. */

@@ -11,7 +11,7 @@ use skidline_league::{League, Settings};
 use skidline_net::Player;
 use skidline_ranked::client::{Link, LinkKind};
 use skidline_ranked::{Entry, Error, Event, Member, Options};
-use skidline_sync::{Config, Finality, Frame, Game, Seat, Seats, Status};
+use skidline_sync::{Config, Ending, Finality, Frame, Game, Obstacle, Seat, Seats, Status};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -225,6 +225,43 @@ fn a_launch_beside_a_frozen_game_has_its_race_and_that_game_does_not_end_it_as_i
     let mut third = venue.member("Ann");
     hear!(third, Event::Called);
     assert_eq!(third.race().unwrap().folder, folder);
+}
+
+#[test]
+fn a_game_whose_race_ends_as_replaced_gives_way_though_no_lock_tells_of_it() {
+    let venue = Venue::open();
+    let mut members = ["Ann", "Bob", "Cy"].map(|name| venue.member(name));
+    members.iter_mut().for_each(|it| hear!(it, Event::Called));
+    let mut players = members.each_mut().map(start);
+    let all_race = |players: &mut [Player<Idling>]| {
+        let is_racing = |it: &mut Player<_>| it.refresh(0).unwrap().status == Status::Racing;
+        players.iter_mut().map(is_racing).filter(|it| !it).count() == 0
+    };
+    until(|| all_race(&mut players));
+
+    let mut second = venue.member("Ann");
+    until(|| {
+        all_race(&mut players[1..]);
+        matches!(second.poll(), Some(Event::Called))
+    });
+    let mut frozen = std::mem::replace(&mut players[0], start(&mut second));
+    until(|| all_race(&mut players));
+    frozen.leave();
+    until(|| {
+        all_race(&mut players);
+        frozen.refresh(0).is_ok() && frozen.ending().is_some()
+    });
+    assert_eq!(frozen.ending(), Some(&Ending::NoQuorum(Obstacle::Replaced)));
+
+    // As if that launch were on another machine.
+    let (ann, folder) = (&mut members[0], second.race().unwrap().folder.clone());
+    players.into_iter().for_each(Player::abandon);
+    drop(second);
+    until(|| !ann.launch().unwrap().is_passed_over());
+    ann.launch().unwrap().take_was_passed_over();
+    ann.follow(&frozen);
+    hear!(ann, Event::Failed(Error::Replaced));
+    assert!(!folder.join("over").exists());
 }
 
 #[test]
