@@ -90,7 +90,7 @@ def violations(record, get, database):
             calls[json.loads(body)["life"]].add(roster["race"])
             if rosters.setdefault(roster["race"], roster) != roster:
                 yield f"{roster['race']} has two rosters"
-        elif request.endswith("/result"):
+        elif request.startswith("POST") and request.endswith("/result"):
             race = request.split("/")[3]
             sent[race] = json.loads(body)["statement"]
             if status == 200:
