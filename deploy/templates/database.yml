@@ -22,10 +22,10 @@ bootstrap:
   # These go into etcd at the first start. After that, change them with `patronictl edit-config`.
   dcs:
     # A primary whose machine is silent for this many seconds is replaced, and one that has crashed at once.
-    ttl: 15
+    ttl: 8
     primary_start_timeout: 0
     loop_wait: 1
-    retry_timeout: 6
+    retry_timeout: 3
     # A commit waits for every standby that is up, and never for none. So whichever is promoted has it, and the other need not rewind.
     synchronous_mode: true
     synchronous_mode_strict: true

@@ -236,7 +236,13 @@ class Crowd:
     async def audit(self) -> None:
         """Every receipt holds, and every race counts once."""
         rankings = {race: ranking for race, ranking, _ in self.confirmed}
-        pages = {race: await self.proxy.read(f"/v1/races/{race.id}") for race in rankings}
+        readers = asyncio.Semaphore(16)
+
+        async def page_of(race: Race) -> tuple[Race, Any]:
+            async with readers:
+                return race, await self.proxy.read(f"/v1/races/{race.id}")
+
+        pages = dict(await asyncio.gather(*map(page_of, rankings)))
         for race, _, receipt in self.confirmed:
             # One that was lost and counted anew would have another time.
             assert (pages[race]["state"], pages[race]["since"]) == ("finished", receipt["since"]), f"lost: {receipt}"
