@@ -71,7 +71,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [tie-breaker](tie-breaker.md) | No arbiter for when half go: it gives duels a result, but saves no race of eight, and lets one liar get two papers. |
 | | [frozen](frozen.md), [twelve](twelve.md) | Old versions are read by a crate that uses no other. Twelve seats, on a wire with room for sixteen. |
 | **Checking** | [simulator](simulator.md), [processes](processes.md) | One network model, for a virtual clock and for real processes. |
-| | [population](population.md) | Designs are compared on races as players really have them. |
+| | [population](population.md), [frontier](frontier.md) | Designs are compared on races as players really have them, and beside models of a server and an oracle. |
 | | [checker](checker.md) | The checker asks what each seat was owed. |
 | | [adversary](adversary.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [found-races](found-races.md) | Bred liars, a model with time, fuzzers, and a direct test for each race that was found. |
 

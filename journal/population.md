@@ -29,3 +29,10 @@ Freezes hit several players of a race at once, so with 200 races the shares of f
 - Taking the forced gap off every gap was the first idea. It halves the count of single missed frames at 144 Hz, so it would have flattered us.
   At 75 Hz some single missed frames can't be told from the cadence, and are not counted.
 - A seat that a fault names was in no figure of stall or lag. That hid a lag of 18 frames for 12 s after a rejoin. It now has `faulted_stall_percent`, `faulted_lag_frames` and `returned_lag_frames`.
+
+## The second population
+
+The first has no uplink under 600 kbit/s, no line that two really share, no game that takes over 3 ms, and nobody who has raced before. So it showed nothing of the cliffs, and no gain for mending them.
+Changing its draws would have left no figure to compare with. `--strained` and `--remembered` change a drawn race with dice of their own, and each can be measured by itself. Their shares are assumptions too, and the strained ones are high on purpose.
+
+What a record says is drawn, and not measured: racing five earlier races for each player would take six times as long. The first trial had it right about every poor line, which no record can be.

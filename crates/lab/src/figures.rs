@@ -15,11 +15,11 @@ use crate::evidence::{Evidence, Life, TWO_SECONDS};
 use crate::record::FaultLine;
 use crate::scenario::FaultKind;
 use crate::trace::Entry;
-use display::Display;
+pub(crate) use display::Display;
 pub use felt::Felt;
 
 /// One frame, in microseconds.
-const T: f64 = 1e6 / FRAMES_PER_SECOND as f64;
+pub(crate) const T: f64 = 1e6 / FRAMES_PER_SECOND as f64;
 
 /// The most median lag of a seat that is not on a good line, in frames beyond the input delay.
 const POOR_LINE_LAG: f64 = 14.0;

@@ -4,7 +4,7 @@
 //! [`racer`] in each seat, through the [`network`] and by the [`timetable`]. That leaves a [`record`] with a
 //! [`trace`] for each seat. Its [`check`] and its [`figures`] are its [`report`], which [`page`] draws.
 //! The [`search`] draws scenarios at random, and the [`population`] as real players have them.
-//! The [`game`] is the karts, unless the plan is given another.
+//! The [`frontier`] sets a race beside models of a server and an oracle. The [`game`] is the karts, unless the plan is given another.
 
 pub mod check;
 pub mod cores;
@@ -12,6 +12,7 @@ mod evidence;
 pub mod figures;
 #[cfg(test)]
 mod fixture;
+pub mod frontier;
 pub mod game;
 mod liar;
 pub mod network;

@@ -5,6 +5,7 @@
 mod lines;
 mod mishaps;
 mod score;
+mod strain;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,7 @@ use crate::plan::Plan;
 use crate::scenario::{GameSpec, MachineSpec, NetworkSpec, Recording, Scenario, SeatSpec};
 use crate::seed::{Dice, Seed};
 pub use lines::Line;
+pub(crate) use score::FROZEN_MS;
 pub use score::{Score, Scores};
 
 /// Each with its share of the races, in percent.
@@ -49,6 +51,10 @@ pub struct Population {
     mishaps: f64,
     /// Whether each race has the input delay that a party or a league would choose, and not the default.
     pub chooses_delay: bool,
+    /// Whether it has shared and narrow lines and slow games too.
+    pub is_strained: bool,
+    /// Whether players come with a record of their lines.
+    pub remembers: bool,
     /// The uplinks and downlinks that its cellular players have.
     pub mobile_links: Vec<[Recording; 2]>,
 }
@@ -60,12 +66,43 @@ pub struct Drawn {
     pub lines: Vec<Line>,
     /// Those who quit, or never came.
     pub leavers: Seats,
+    /// Those whose games take over half a refresh.
+    pub slow: Seats,
+}
+
+impl Drawn {
+    /// The rows of the table that `seat` counts in. One who leaves is in none.
+    pub fn groups(&self, seat: Seat) -> Vec<&'static str> {
+        let scenario = &self.plan.scenario;
+        let line = match self.lines[seat.index()] {
+            _ if scenario.sharers(seat).len() > 1 => Some("shared"),
+            // They have nothing but the others to blame.
+            Line::Wired => (scenario.steady() - self.slow).contains(seat).then_some("wired"),
+            Line::Wifi => Some("wifi"),
+            Line::PoorWifi => Some("poor-wifi"),
+            Line::Cellular => Some("cellular"),
+            Line::Thin => Some("thin"),
+            Line::Narrow => Some("narrow"),
+        };
+        let display = (scenario.display_hz(seat) == Some(30.0)).then_some("30-hz");
+        let game = self.slow.contains(seat).then_some("slow-game");
+        let groups = [Some("everyone"), line, display, game].into_iter().flatten();
+        groups.filter(|_| !self.leavers.contains(seat)).collect()
+    }
 }
 
 impl Population {
     pub fn new(seed: Seed, seconds: f64, mishaps: f64) -> Population {
         let mobile_links = (0..6).map(|index| lines::mobile_link(seed, index)).collect();
-        Population { seed, seconds, mishaps, chooses_delay: false, mobile_links }
+        Population {
+            seed,
+            seconds,
+            mishaps,
+            chooses_delay: false,
+            is_strained: false,
+            remembers: false,
+            mobile_links,
+        }
     }
 
     /// Its race of this number.
@@ -79,9 +116,9 @@ impl Population {
         let spec = |seat: Seat| lines[seat.index()].spec(seat, &self.mobile_links, dice);
         let mut seats = Vec::from_iter(everyone.iter().map(spec));
         // Seats are alike, so the household may as well be the first two.
-        let household =
+        let mut household =
             Seats::first(if players > 2 && dice.random_bool(HOUSEHOLD) { 2 } else { 0 });
-        if !household.is_empty() {
+        if !household.is_empty() && !self.is_strained {
             if lines[0] == Line::Thin {
                 seats[0].uplink_kbit = seats[0].uplink_kbit.map(|kbit| kbit / 2.0);
             }
@@ -112,6 +149,19 @@ impl Population {
             seats,
             ..Scenario::default()
         };
+        let mut slow = Seats::NONE;
+        if self.is_strained {
+            let dice = &mut seed.dice("strain", 0);
+            household = strain::share_a_line(&mut scenario, &mut lines, dice);
+            for seat in (everyone - household).iter().map(Seat::index) {
+                strain::throttle(&mut scenario.seats[seat], &mut lines[seat], dice);
+            }
+            slow = strain::slow_down(&mut scenario, dice);
+        }
+        if self.remembers {
+            let (dice, seats) = (&mut seed.dice("records", 0), scenario.seats.iter_mut());
+            seats.zip(&lines).for_each(|(spec, &line)| strain::remember(spec, line, dice));
+        }
         if self.chooses_delay {
             let way = |from, to| scenario.network.delay(from, to);
             let row = |a| everyone.iter().map(|b| way(a, b) + way(b, a)).collect();
@@ -119,7 +169,7 @@ impl Population {
             scenario.config.input_delay = scenario.config.to_config().input_delay_for(&round_trips);
         }
         let leavers = mishaps::add(&mut scenario, &lines, household, self.mishaps, dice);
-        Drawn { plan: Plan::new(scenario, seed), lines, leavers }
+        Drawn { plan: Plan::new(scenario, seed), lines, leavers, slow }
     }
 }
 

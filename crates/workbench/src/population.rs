@@ -7,12 +7,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use skidline_lab::population::{Population, Scores};
+use skidline_lab::cores::on_all_cores;
+use skidline_lab::frontier::{Study, Tally};
+use skidline_lab::population::Population;
 use skidline_lab::record::BadFile;
 use skidline_lab::report::Report;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::run_many;
-use skidline_terminal::say;
+use skidline_terminal::{say, to_stdout};
 
 use crate::Playable;
 use crate::search::save;
@@ -37,6 +39,19 @@ pub struct PopulationArgs {
     // default `Config`. Turn it on for a game that fits its delay. See `journal/switches.md`.
     #[arg(long)]
     choose_delay: bool,
+    /// Adds shared and narrow lines, and games that take over half a refresh.
+    // It shows the cliffs, which the usual players never meet. It is off so that figures compare with earlier ones.
+    // Turn it on to judge a change to the uplink or the screen. See "The second population" in `journal/population.md`.
+    #[arg(long)]
+    strained: bool,
+    /// Gives four players in five a record of their lines, as earlier races leave one.
+    // Wired players then stall less. It is off since what a record says is a guess, and so that figures compare.
+    // Turn it on for players who come back. See "The second population" in `journal/population.md`.
+    #[arg(long)]
+    remembered: bool,
+    /// Also sets us beside models of a server and an oracle on the same lines, and says what caused the stalls.
+    #[arg(long)]
+    frontier: bool,
     /// Fails if a figure of the table is over this, such as wired.lag=7.
     #[arg(long = "at-most", value_name = "GROUP.FIGURE=VALUE", value_parser = limit)]
     limits: Vec<(String, f64)>,
@@ -58,6 +73,7 @@ fn limit(text: &str) -> Result<(String, f64), String> {
 pub fn population<G: Playable>(args: PopulationArgs) -> Result<ExitCode> {
     let mut population = Population::new(Seed(args.seed), args.seconds, args.mishaps);
     population.chooses_delay = args.choose_delay;
+    (population.is_strained, population.remembers) = (args.strained, args.remembered);
     let races = args.races.get();
     let plan_of = |race| population.draw(race).plan.playing::<G>();
     if let Some(out) = &args.out {
@@ -65,14 +81,28 @@ pub fn population<G: Playable>(args: PopulationArgs) -> Result<ExitCode> {
         population.mobile_links.iter().flatten().try_for_each(|link| link.write(out))?;
         (0..races).try_for_each(|race| save(out, race, &plan_of(race), "").map(drop))?;
     }
-    let (mut scores, mut has_failed) = (Scores::default(), false);
-    run_many(races, plan_of, None, |race, report: &Report| {
-        scores.add(&population.draw(race), report);
+    let (mut tally, mut has_failed) = (Tally::default(), false);
+    let mut note_violations = |race, report: &Report| {
         for violation in &report.verdict.violations {
             say!("race {race} failed: {violation}");
             has_failed = true;
         }
-    })?;
+    };
+    if args.frontier {
+        let studies = on_all_cores(0..races, |race| Study::of(race, &plan_of(race)));
+        for (race, study) in studies.into_iter().enumerate() {
+            let study = study?;
+            note_violations(race, &study.report);
+            tally.add(&population.draw(race), &study);
+        }
+        to_stdout(format_args!("{tally}"));
+    } else {
+        run_many(races, plan_of, None, |race, report: &Report| {
+            note_violations(race, report);
+            tally.ours.add(&population.draw(race), report);
+        })?;
+    }
+    let scores = tally.ours;
     say!("{scores}");
     let groups = scores.by_group();
     for (name, most) in &args.limits {

@@ -7,7 +7,7 @@ use crate::evidence::Evidence;
 
 /// A seat's display. A game with none counts as 60 Hz.
 #[derive(Clone, Copy)]
-pub(super) struct Display {
+pub(crate) struct Display {
     /// In microseconds.
     period: f64,
 }

@@ -16,6 +16,8 @@ pub enum Line {
     Cellular,
     /// An uplink of 1 Mbit/s or less.
     Thin,
+    /// One of under 400 kbit/s, which only a strained population has.
+    Narrow,
 }
 
 impl Line {
@@ -25,7 +27,7 @@ impl Line {
     }
 
     pub(super) fn is_wireless(self) -> bool {
-        !matches!(self, Line::Wired | Line::Thin)
+        !matches!(self, Line::Wired | Line::Thin | Line::Narrow)
     }
 
     /// One line of this kind.
@@ -68,6 +70,12 @@ impl Line {
             Line::Thin => SeatSpec {
                 uplink_kbit: Some(any(dice, &[600.0, 800.0, 1000.0])),
                 downlink_kbit: Some(8000.0),
+                queue_ms: Some(any(dice, &[200.0, 400.0, 800.0])),
+                ..broadband
+            },
+            Line::Narrow => SeatSpec {
+                uplink_kbit: Some(pick(dice, &[(128.0, 1), (192.0, 2), (256.0, 4), (384.0, 3)])),
+                downlink_kbit: Some(2000.0),
                 queue_ms: Some(any(dice, &[200.0, 400.0, 800.0])),
                 ..broadband
             },

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use super::{Drawn, Line};
+use skidline_sync::PerSeat;
+
+use super::Drawn;
 use crate::figures::{Felt, rank};
 use crate::report::Report;
 
 /// A freeze that is longer is one that a player notices. It is just over 15 refreshes.
-const FROZEN_MS: f64 = 251.0;
+pub(crate) const FROZEN_MS: f64 = 251.0;
 
 /// Gathers the players who meant to stay, by group.
 #[derive(Default)]
@@ -44,19 +46,13 @@ impl Scores {
             self.with_no_result += 1;
             return;
         }
-        let scenario = &drawn.plan.scenario;
-        for seat in scenario.everyone() - drawn.leavers {
-            let Some(felt) = report.figures.felt[seat] else { continue };
-            let line = match drawn.lines[seat.index()] {
-                // They have nothing but the others to blame.
-                Line::Wired => scenario.steady().contains(seat).then_some("wired"),
-                Line::Wifi => Some("wifi"),
-                Line::PoorWifi => Some("poor-wifi"),
-                Line::Cellular => Some("cellular"),
-                Line::Thin => Some("thin"),
-            };
-            let display = (scenario.display_hz(seat) == Some(30.0)).then_some("30-hz");
-            for group in [Some("everyone"), line, display].into_iter().flatten() {
+        self.add_players(drawn, &report.figures.felt);
+    }
+
+    pub(crate) fn add_players(&mut self, drawn: &Drawn, felt: &PerSeat<Option<Felt>>) {
+        for (seat, felt) in felt.iter() {
+            let Some(felt) = *felt else { continue };
+            for group in drawn.groups(seat) {
                 self.groups.entry(group).or_default().push(felt);
             }
         }

@@ -19,6 +19,23 @@ fn every_drawn_race_is_a_valid_file_and_the_shares_are_as_stated() {
 }
 
 #[test]
+fn a_strained_race_is_a_valid_file_and_each_strain_has_its_share_of_the_players() {
+    let usual = Population::new(Seed(5), 60.0, 1.0);
+    let strained = Population { is_strained: true, remembers: true, ..usual };
+    let (mut groups, mut known) = (Vec::new(), 0);
+    for drawn in (0..500).map(|race| strained.draw(race)) {
+        let (scenario, text) = (&drawn.plan.scenario, drawn.plan.scenario.to_toml());
+        assert_eq!(Scenario::parse(&text).unwrap().to_toml(), text);
+        groups.extend(scenario.everyone().iter().flat_map(|seat| drawn.groups(seat)));
+        known += scenario.seats.iter().filter(|it| it.spiky_line).count();
+    }
+    let count = |group| groups.iter().filter(|&&it| it == group).count();
+    let counts = [count("shared"), count("narrow"), count("slow-game"), known];
+    let shares = counts.map(|it| 100 * it / count("everyone"));
+    assert!(matches!(shares, [8..=12, 6..=8, 8..=11, 14..=19]), "{shares:?}");
+}
+
+#[test]
 fn a_player_who_leaves_is_in_no_group() {
     let population = Population::new(Seed(5), 6.0, 5.0);
     let has_one_quit = |it: &Drawn| {

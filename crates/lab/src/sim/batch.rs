@@ -25,6 +25,21 @@ pub enum RunError {
     Panic { race: usize, scenario: String, seed: u64 },
 }
 
+impl RunError {
+    /// Gives what `run` does. Nothing that it has touched may be used after an error.
+    pub(crate) fn if_it_panics<T>(
+        race: usize,
+        plan: &Plan,
+        run: impl FnOnce() -> T,
+    ) -> Result<T, RunError> {
+        panic::catch_unwind(panic::AssertUnwindSafe(run)).map_err(|_| RunError::Panic {
+            race,
+            scenario: plan.scenario.name.clone(),
+            seed: plan.seed.0,
+        })
+    }
+}
+
 /// Runs and checks the races `plan_of(0..races)`, writing each one's folder under `out` if given.
 ///
 /// `each` gets the reports in the order of the races, so nothing depends on the number of cores.
@@ -74,12 +89,7 @@ pub(crate) fn run_judged(
     plan: &Plan,
     out: Option<&Path>,
 ) -> Result<(Report, Option<Breach>, Ledger), RunError> {
-    let run = || Sim::new(plan).with_replays().finish();
-    let finished = panic::catch_unwind(run).map_err(|_| RunError::Panic {
-        race,
-        scenario: plan.scenario.name.clone(),
-        seed: plan.seed.0,
-    })?;
+    let finished = RunError::if_it_panics(race, plan, || Sim::new(plan).with_replays().finish())?;
     if let Some(out) = out {
         let folder = out.join(race_name(race));
         finished.record.write(&folder)?;
