@@ -5,12 +5,14 @@ use std::ops::Range;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use skidline_lab::figures::Figure;
+use skidline_lab::figures::{Felt, Figure};
+use skidline_lab::frontier::{Model, Study};
 use skidline_lab::plan::Plan;
 use skidline_lab::report::{Report, Spread, Summary, Tally};
 use skidline_lab::scenario::{Onset, Scenario};
 use skidline_lab::seed::Seed;
 use skidline_lab::sim;
+use skidline_sync::Finality;
 
 use crate::rival::{self, SETUPS, Setup};
 
@@ -22,6 +24,10 @@ pub const TRIAL_SECONDS: f64 = 20.0;
 pub struct Contest {
     pub scenario: String,
     pub ours: Side,
+    /// The same races, with frames shown as they are decided.
+    pub eager: Side,
+    /// What each of [`Model::ALL`] would have given in those races.
+    pub models: Vec<Side>,
     pub theirs: Side,
     pub chosen: Setup,
     /// One for each of [`SETUPS`].
@@ -46,13 +52,19 @@ impl Contest {
         let short = Scenario { seconds: trial_seconds(scenario), ..scenario.clone() };
         let race_plans = plans(scenario, 0..races);
         let trial_plans = plans(&short, races..races + trials);
-        let ours = Side::ours(&race_plans)?;
+        let studies = race_plans.par_iter().enumerate().map(|(race, plan)| Study::of(race, plan));
+        let studies: Vec<Study> = studies.collect::<Result<_, _>>()?;
+        let ours = Side::checked(studies.iter().map(|it| &it.report));
+        let models = Model::ALL.map(|model| Side::modelled(scenario, &studies, model)).into();
+        let mut eager = scenario.clone();
+        eager.config.finality = Finality::Eager;
+        let eager = Side::ours(&plans(&eager, 0..races))?;
         let deepened = |setup: Setup| setup.with_rollback(scenario.config.max_rollback);
         let trials = SETUPS.par_iter().map(|&setup| Side::theirs(&trial_plans, deepened(setup)));
         let trials: Vec<Side> = trials.collect::<Result<_>>()?;
         let chosen = deepened(choose(scenario, &trials, &ours));
         let theirs = Side::theirs(&race_plans, chosen)?;
-        Ok(Contest { scenario: scenario.name.clone(), ours, theirs, chosen, trials })
+        Ok(Contest { scenario: scenario.name.clone(), ours, eager, models, theirs, chosen, trials })
     }
 }
 
@@ -86,9 +98,32 @@ impl Side {
     fn ours(plans: &[Plan]) -> Result<Side> {
         let reports = plans.par_iter().enumerate().map(|(n, plan)| sim::run_one(n, plan, None));
         let reports: Vec<Report> = reports.collect::<Result<_, _>>()?;
+        Ok(Side::checked(reports.iter()))
+    }
+
+    fn checked<'a>(reports: impl Iterator<Item = &'a Report>) -> Side {
         let broken =
             |report: &Report| (!report.verdict.all_held()).then(|| "a broken promise".into());
-        Ok(Side::of(reports.iter().map(|report| (report, broken(report))), 0))
+        Side::of(reports.map(|report| (report, broken(report))), 0)
+    }
+
+    /// Only its lags, stall and freeze are the model's.
+    fn modelled(scenario: &Scenario, studies: &[Study], model: Model) -> Side {
+        let reports = Vec::from_iter(studies.iter().map(|study| {
+            let mut report = study.report.clone();
+            let felt = scenario.steady().iter().filter_map(|seat| study.felt(model)[seat]);
+            let worst = |of: fn(Felt) -> f64| felt.clone().map(of).fold(0.0, f64::max);
+            report.figures.worst.insert(Figure::StallPercent, worst(|it| it.stall_percent));
+            report.figures.worst.insert(Figure::FreezeMs, worst(|it| it.freeze_ms));
+            report
+                .figures
+                .lags
+                .iter_mut()
+                .zip(felt)
+                .for_each(|(lag, it)| lag.frames = it.lag_frames);
+            report
+        }));
+        Side::of(reports.iter().map(|report| (report, None)), 0)
     }
 
     fn theirs(plans: &[Plan], setup: Setup) -> Result<Side> {

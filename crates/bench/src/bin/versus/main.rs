@@ -1,4 +1,4 @@
-//! Races the published GGRS crate and this library side by side. `docs/versus.md` is its output.
+//! Races the published GGRS crate and this library side by side, beside the lab's models. `docs/versus.md` is its output.
 
 mod contest;
 mod plot;
@@ -76,9 +76,13 @@ fn compare() -> Result<()> {
 }
 
 /// Without faults GGRS must agree with itself and keep to the rollback, or it was driven wrongly.
-fn check_sound(scenario: &Scenario, Contest { ours, theirs, chosen, .. }: &Contest) -> Result<()> {
+fn check_sound(scenario: &Scenario, contest: &Contest) -> Result<()> {
+    let Contest { ours, eager, theirs, chosen, .. } = contest;
     let name = &scenario.name;
-    ensure!(ours.mishaps.is_empty(), "{name}: Skidline broke a promise");
+    ensure!(
+        ours.mishaps.is_empty() && eager.mishaps.is_empty(),
+        "{name}: Skidline broke a promise"
+    );
     let sound = theirs.mishaps.is_empty() && theirs.deepest_rollback <= chosen.max_rollback;
     ensure!(
         sound || !scenario.faults.is_empty(),
