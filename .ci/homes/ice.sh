@@ -45,11 +45,15 @@ all_agree() {
 # rule N RULE...: for what passes that home's router.
 rule() { inside "router$1" nft insert rule ip home through "${@:2}"; }
 
-mend() { inside "router$1" nft flush chain ip home through; }
-
 # now_says NAME PATTERN: in the last thing that it has said of its links.
 now_says() {
     until_true "$1 now says \"$2\"" bash -c 'grep -a ^Racing "$0" | tail -n 1 | grep -qE "$1"' "$dir/$1.log" "$2"
+}
+
+# Every address has been given back. One that was not would stay for ten minutes.
+relays_are_free() {
+    is_free() { ! inside turn$1 ss -Huan 'sport >= 49152' | grep -q .; }
+    for n in 2 3; do until_true "relay $n holds no address" is_free $n; done
 }
 
 # ---- A party's races.
@@ -77,6 +81,7 @@ ice_cones() {
     for way in saddr daddr; do rule 1 ip $way '{ 198.51.100.12, 198.51.100.13 }' drop; done
     now_says p1 '\(2 relayed\)'
     all_agree
+    relays_are_free
 }
 
 # No hole can be punched. One computer dies, and then another player crashes and rejoins.
@@ -113,8 +118,8 @@ ice_again() {
     all_race --races 2
     has_raced_again() { sed -n '/Result verified/,$p' "$dir/p1.log" | grep "Racing: 2 links"; }
     until_true "the second race is on" has_raced_again
-    crash p3
     : >"$dir/p1.log"
+    crash p3
     says p1 "p3 dropped out"
     enter 3 --races 2
     says p1 "p3 came back"
@@ -126,9 +131,7 @@ ice_outage() {
     party 25 cone cone cone
     enter 1 --relay-only
     all_race
-    rule 1 drop
-    sleep 7
-    mend 1
+    cut_off 1 7
     all_agree
 }
 
@@ -213,9 +216,7 @@ no_udp() {
     rule 1 meta l4proto udp drop
     all_race
     now_says p1 '\(2 relayed\)'
-    inside router1 nft -f - <<<'table ip cut { chain through { type filter hook forward priority filter; drop; }; }'
-    sleep 7
-    inside router1 nft delete table ip cut
+    cut_off 1 7
     all_agree
 }
 

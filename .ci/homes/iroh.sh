@@ -202,9 +202,7 @@ outage() {
     join pc1 cy
     join pc2 bob --relay-only --trust-relay "https://$RELAY_IP"
     says bob "0 links direct, 7 relayed"
-    inside router2 nft insert rule ip home through drop
-    sleep 7
-    inside router2 nft flush chain ip home through
+    cut_off 2 7
     agree 8 "" pc1 pc2
 }
 

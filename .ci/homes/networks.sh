@@ -91,6 +91,18 @@ table ip home {
 EOF
 }
 
+# cut_off N SECONDS: nothing passes that home's router for so long. The kernel ends it, since a busy machine would be late.
+cut_off() {
+    inside "router$1" nft -f - <<EOF
+table ip cut {
+    set ends { type ifname; flags timeout; elements = { "lan" timeout $2s, "wan" timeout $2s }; }
+    chain through { type filter hook forward priority filter; iifname @ends counter drop; }
+}
+EOF
+    sleep "$2"
+    inside "router$1" nft list chain ip cut through | grep "packets [1-9]"
+}
+
 # bridge N NUMBER: one more network on that home's computer, with both versions of IP, which leads nowhere.
 bridge() {
     inside "pc$1" ip -batch - <<<"link add bridge$2 up type bridge

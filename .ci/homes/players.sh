@@ -29,7 +29,9 @@ power_off() { ip netns pids "$prefix-$world-$1" | xargs kill -9; }
 # ---- What must hold.
 
 until_true() {
-    for _ in $(seq $((10 * ${patience:-50}))); do
+    # By the clock and not by turns, or a wait would be longer on a slow machine, and pass only there.
+    local until=$((SECONDS + ${patience:-50}))
+    while ((SECONDS <= until)); do
         "${@:2}" && return
         sleep 0.1
     done
