@@ -30,6 +30,17 @@ impl Endpoint {
         self.0.wake();
     }
 
+    /// Replaces [`Meeting::ice_servers`], as with logins that expire later. It fails, and changes nothing, on one that fails its check.
+    ///
+    /// A native end keeps the addresses that it holds. One at a relay that is no longer named goes back once no link has used it for a minute.
+    pub fn set_ice_servers(&self, servers: Vec<IceServer>) -> io::Result<()> {
+        IceServer::check_all(&servers)?;
+        self.0.act(|board| board.set_own_servers(servers));
+        #[cfg(not(target_arch = "wasm32"))]
+        self.0.look_up_servers();
+        Ok(())
+    }
+
     /// This end's key.
     pub fn key(&self) -> PublicKey {
         self.0.peek(|board| board.key())

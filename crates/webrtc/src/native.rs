@@ -6,6 +6,8 @@ mod bare;
 mod bundler;
 mod clock;
 mod connection;
+mod demand;
+mod gauge;
 mod guard;
 mod mesh;
 mod paths;
@@ -13,6 +15,7 @@ mod relay;
 mod server;
 mod sockets;
 mod tunnel;
+mod turn;
 
 use std::io;
 use std::net::SocketAddr;
@@ -47,7 +50,7 @@ const LEASE: Duration = Duration::from_millis(125);
 /// A socket gets a rest after this many in a row.
 const MOST_FAILED_READS: usize = 64;
 const REST: Duration = Duration::from_millis(3);
-/// How soon a name that was not found is looked up again.
+/// How soon a name is looked up again, if it was not found or its server is silent.
 const LOOK_UP: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(500);
 /// The introducer pings three times in this.
@@ -139,6 +142,10 @@ impl Station {
 
     pub fn act(&self, change: impl FnOnce(&mut Board)) {
         self.shared.act(change);
+    }
+
+    pub fn look_up_servers(&self) {
+        self.shared.named.notify_one();
     }
 }
 
@@ -358,9 +365,10 @@ async fn find_servers(shared: Arc<Shared>) {
             is_found
         });
         let is_any_missing = futures_util::future::join_all(lookups).await.contains(&false);
-        let _is_due =
-            timeout(if is_any_missing { LOOK_UP } else { Duration::MAX }, shared.named.notified())
-                .await;
+        while timeout(LOOK_UP, shared.named.notified()).await.is_err()
+            && !is_any_missing
+            && !lock(&shared.board).context.has_a_silent_server()
+        {}
     }
 }
 

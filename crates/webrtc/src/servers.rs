@@ -11,6 +11,7 @@ const FOR_THE_PLAYER: &str = "skidline::player";
 pub fn refusal(code: u16) -> &'static str {
     match code {
         401 => "it refuses the login, which may have expired",
+        437 => "it holds another address for this port",
         486 | 508 => "it is full, or this player has used up its quota",
         _ => "it refuses to relay",
     }

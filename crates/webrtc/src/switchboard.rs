@@ -100,6 +100,7 @@ pub struct Switchboard<C: Connection> {
     key: SecretKey,
     room: String,
     own_servers: Vec<IceServer>,
+    introducers_servers: Vec<IceServer>,
     is_hidden: bool,
     /// Those and the introducer's.
     pub(crate) ice: Servers,
@@ -170,6 +171,7 @@ impl<C: Connection> Switchboard<C> {
             key,
             room: meeting.room.clone(),
             own_servers: meeting.ice_servers.clone(),
+            introducers_servers: Vec::new(),
             is_hidden: meeting.hide_address,
             ice: Servers::default(),
             is_introduced: false,
@@ -416,7 +418,13 @@ impl<C: Connection> Switchboard<C> {
         (&mut self.context, connections)
     }
 
+    pub(crate) fn set_own_servers(&mut self, servers: Vec<IceServer>) {
+        self.own_servers = servers;
+        self.take_servers(&self.introducers_servers.clone());
+    }
+
     fn take_servers(&mut self, introducers: &[IceServer]) {
+        self.introducers_servers = introducers.into();
         // Whoever names a server learns the address of all who ask it.
         let is_wary = self.is_hidden && self.own_servers.iter().any(IceServer::is_turn);
         let introducers = if is_wary { &[] } else { introducers };

@@ -29,6 +29,10 @@ const YOUTH: Duration = Duration::from_secs(5);
 const RELAYED: Duration = Duration::from_secs(1);
 const EACH_RELAY: Duration = Duration::from_millis(20);
 const IPV6: Duration = Duration::from_millis(20);
+/// Data goes to an address for this long after it last answered a check (RFC 7675, 5.1).
+const CONSENT: Duration = Duration::from_secs(30);
+/// A spare pair is checked this often, which keeps its permission at a relay.
+const UPKEEP: Duration = Duration::from_secs(60);
 pub const MOST_PAIRS: usize = 128;
 const MOST_IN_A_ROUND: usize = 4;
 
@@ -82,6 +86,18 @@ impl Paths {
         self.chosen
     }
 
+    /// The pair to send data on: the chosen one, unless the other end may no longer be there.
+    pub fn consented(&self, now: Time) -> Option<Ends> {
+        self.chosen.filter(|_| !self.has_lost_consent(now))
+    }
+
+    /// A browser's choice may be a pair that is yet to answer this end.
+    pub fn has_lost_consent(&self, now: Time) -> bool {
+        self.chosen.is_some_and(|it| {
+            now - self.pairs[&it].answered.unwrap_or(self.pairs[&it].since) >= CONSENT
+        })
+    }
+
     pub fn kind(&self, ends: Ends) -> Path {
         if self.relays(ends) == [None; 2] { Path::Direct } else { Path::Relayed }
     }
@@ -126,7 +142,10 @@ impl Paths {
             None => self.kind(chosen) == Path::Relayed && self.kind(ends) == Path::Direct,
         };
         let goes = is_needed
-            || self.pairs.get(&ends).is_none_or(|it| now - it.since < YOUTH)
+            || self
+                .pairs
+                .get(&ends)
+                .is_none_or(|it| now - it.since < YOUTH || now - it.check.1 > UPKEEP)
             || self.chosen.is_none_or(|it| it == ends || could_be_better(it))
             || self.is_lost(now);
         if goes {
@@ -180,7 +199,7 @@ impl Paths {
 
     /// One pair for each way round, so that some pair does without whatever has died. Those of one way take turns.
     ///
-    /// They need no checks meanwhile. A relay keeps its permissions, and a router lets out what goes to one.
+    /// They need few checks meanwhile. A relay keeps its permissions for minutes, and a router lets out what goes to one.
     fn spares(&self) -> Vec<Ends> {
         let mut pairs = Vec::from_iter(self.pairs.iter().filter(|it| Some(*it.0) != self.chosen));
         pairs.retain(|(_, it)| it.round_trip.is_some());

@@ -12,15 +12,21 @@ use str0m::Candidate;
 use str0m::net::Transmit;
 
 use super::bare::Inbox;
-use super::clock::{instant, since};
+use super::clock::{instant, now, since};
+use super::demand::Demand;
 use super::paths::Ends;
 use super::server::{Server, Socket};
 use super::tunnel::Digger;
-use crate::IceServer;
+use crate::allowance::Allowance;
 use crate::servers::Servers;
+use crate::{IceServer, random};
 
 /// How often addresses are looked for and servers asked anew: while some link has no path, and otherwise.
 const RENEWAL: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
+/// How many it may bind for servers that refuse the last.
+const NEW_PORTS: Allowance = Allowance::new(12, Duration::from_secs(10));
+/// Of each version of IP, so many of a name's addresses are asked at a time.
+const ADDRESSES_OF_A_NAME: usize = 2;
 const MOST_SOCKETS: usize = 256;
 const MOST_SERVERS: usize = 48;
 const MOST_CANDIDATES: usize = 24;
@@ -38,6 +44,8 @@ pub struct Sockets {
     is_hidden: bool,
     /// Relays count against a quota, so an endpoint takes none until it has a use for them.
     pub wants_relays: bool,
+    demand: Demand,
+    new_ports: Allowance,
     is_released: bool,
     /// None is ever taken out, as its address may come back.
     sockets: Vec<Socket>,
@@ -61,6 +69,8 @@ impl Sockets {
             introduced_at: None,
             is_hidden: false,
             wants_relays: false,
+            demand: Demand::default(),
+            new_ports: NEW_PORTS,
             is_released: false,
             sockets: Vec::new(),
             addresses: Vec::new(),
@@ -98,13 +108,29 @@ impl Sockets {
     /// Takes a server, or its new login. With no `addresses` those that it had stand.
     pub fn add_server(&mut self, mut addresses: Vec<SocketAddr>, server: &IceServer) {
         for (_, old) in self.named.extract_if(.., |it| it.0.url == server.url) {
-            addresses.extend(old.into_iter().take(if addresses.is_empty() { 2 } else { 0 }));
+            addresses = if addresses.is_empty() { old } else { addresses };
         }
-        addresses.sort_by_key(SocketAddr::is_ipv6);
-        addresses.dedup_by_key(|it| it.is_ipv6());
+        // Those that answer stay. Then come those that have not been tried, and then the silent ones take turns.
+        addresses.sort_by_cached_key(|&address| {
+            let is_it = |it: &&Server| it.address == address && it.named.url == server.url;
+            let rank = match self.servers.iter().filter(is_it).max_by_key(|it| it.is_routed()) {
+                Some(it) if it.is_routed() && !it.is_silent() => (0, it.relay.is_none(), it.turn),
+                None => (1, false, None),
+                Some(_) => (2, false, Some(random::<1>().0[0].into())),
+            };
+            (address.is_ipv6(), rank)
+        });
+        let versions = addresses.chunk_by(|a, b| a.is_ipv6() == b.is_ipv6());
+        let addresses =
+            versions.flat_map(|it| it.iter().take(ADDRESSES_OF_A_NAME)).copied().collect();
         self.named.push((server.clone(), addresses));
         self.route();
         self.tick();
+    }
+
+    /// Whether a name may by now stand for a better address.
+    pub fn has_a_silent_server(&self) -> bool {
+        self.servers.iter().any(|it| it.is_routed() && it.is_silent())
     }
 
     /// The introducer has been reached from this address.
@@ -121,13 +147,16 @@ impl Sockets {
         self.servers.clear();
     }
 
-    /// Forgets the servers that are no longer named. A relay is kept, as a link may be on it.
+    /// Takes the servers in their order, and forgets all others. An address at a relay is kept while a link is on it.
     pub fn keep_servers(&mut self, named: &[IceServer]) {
+        self.demand.handle_list(named);
         self.named.retain(|(server, _)| named.iter().any(|it| it.url == server.url));
+        self.route();
     }
 
     /// Looks for new addresses and asks the servers anew, if that is due. It is sooner due if it `is_urgent`.
     pub fn renew(&mut self, is_urgent: bool) {
+        self.demand.handle_links(is_urgent);
         if since(self.renewed) > if is_urgent { RENEWAL.0 } else { RENEWAL.1 } {
             self.renewed = instant();
             self.route();
@@ -155,13 +184,18 @@ impl Sockets {
 
     /// What a peer sent, directly or through a relay, and between which addresses.
     pub fn unwrap<'a>(&mut self, ends: Ends, bytes: &'a [u8]) -> Option<(Ends, Cow<'a, [u8]>)> {
-        let mut is_direct = !self.is_hidden;
+        let (mut is_direct, mut is_sent_on) = (!self.is_hidden, false);
         // One address may be named both for STUN and for TURN.
         for server in self.servers.iter_mut().filter(|it| (it.socket.0, it.mouth()) == ends) {
+            let alternate = server.alternate();
             if let Some((peer, bytes)) = server.handle_datagram(bytes) {
                 return Some(((server.relay.as_ref()?.address, peer), bytes.into()));
             }
+            is_sent_on |= server.alternate() != alternate;
             is_direct = false;
+        }
+        if is_sent_on {
+            self.route();
         }
         if self.servers.iter().any(|it| it.mouth() == ends.1) {
             self.tick();
@@ -170,12 +204,18 @@ impl Sockets {
     }
 
     pub fn tick(&mut self) {
-        for at in 0..self.servers.len() {
-            let server = &self.servers[at];
-            let is_needed = self.wants_relays
-                && server.is_routed
-                && !self.servers.iter().any(|it| it.stands_for(server));
-            self.diggers.extend(self.servers[at].tick(is_needed));
+        for server in self.servers.iter_mut().filter(|it| it.is_spent()) {
+            if self.sockets.len() < MOST_SOCKETS
+                && self.new_ports.take(now())
+                && let Some(socket) = bind(server.socket.0.ip())
+            {
+                self.sockets.push(socket.clone());
+                server.move_to(socket);
+            }
+        }
+        let needed = self.demand.needed(&self.servers, self.is_hidden);
+        for (at, server) in self.servers.iter_mut().enumerate() {
+            self.diggers.extend(server.tick(self.wants_relays && needed.contains(&at)));
         }
         self.gather();
     }
@@ -183,15 +223,20 @@ impl Sockets {
     /// Tells `servers` how each of them is doing.
     pub(crate) fn report(&self, servers: &mut Servers) {
         for (named, addresses) in &self.named {
-            let ways = self.servers.iter().filter(|it| it.is_routed && it.named.url == named.url);
+            let ways = self.servers.iter().filter(|it| it.is_routed() && it.named.url == named.url);
             let no_way = match addresses[..] {
                 [] => "its name was not found",
-                [SocketAddr::V4(_)] => "it has only IPv4, and this machine has no route to that",
-                [SocketAddr::V6(_)] => "it has no IPv4, and this machine has no route to its IPv6",
+                [SocketAddr::V4(_)] | [_, SocketAddr::V4(_)] => {
+                    "it has only IPv4, and this machine has no route to that"
+                }
+                [SocketAddr::V6(_), ..] => {
+                    "it has no IPv4, and this machine has no route to its IPv6"
+                }
                 _ => "this machine has no route to it",
             };
-            servers.note(named, ways.clone().map(Server::failure).min().unwrap_or(Some(no_way)));
-            let is_throttled = ways.filter_map(|it| it.relay.as_ref()).any(|it| it.is_throttled);
+            servers.note(named, ways.clone().map(Server::complaint).min().unwrap_or(Some(no_way)));
+            let is_throttled =
+                ways.filter_map(|it| it.relay.as_ref()).any(|it| it.gauge.is_throttled);
             servers.note_throttling(named, is_throttled);
         }
     }
@@ -226,28 +271,40 @@ impl Sockets {
             return;
         }
         let _those_of_before_stand = self.bind_new();
-        self.servers.iter_mut().for_each(|it| it.is_routed = false);
+        self.servers.iter_mut().for_each(|it| it.turn = None);
         for (named, addresses) in self.named.clone() {
-            for address in addresses {
-                let Some(socket) = self.socket_for(address, &named) else { continue };
-                let way = (&named.url, address, socket.0);
-                match self
-                    .servers
-                    .iter_mut()
-                    .find(|it| (&it.named.url, it.address, it.socket.0) == way)
-                {
-                    Some(known) => {
-                        if known.named != named {
-                            known.renew();
-                        }
-                        (known.named, known.is_routed) = (named.clone(), true);
-                    }
-                    None => self.servers.push(Server::new(named.clone(), address, socket)),
-                }
+            for (at, address) in addresses.into_iter().enumerate() {
+                // Only a server that is named may send this end on, so there is no loop.
+                let alternate =
+                    self.route_one(&named, address, 2 * at + 1).and_then(Server::alternate);
+                alternate.and_then(|it| self.route_one(&named, it, 2 * at));
             }
         }
         let excess = self.servers.len().saturating_sub(MOST_SERVERS);
-        self.servers.extract_if(.., |it| !it.is_routed).take(excess).for_each(drop);
+        self.servers.extract_if(.., |it| !it.is_routed()).take(excess).for_each(drop);
+    }
+
+    fn route_one(
+        &mut self,
+        named: &IceServer,
+        address: SocketAddr,
+        turn: usize,
+    ) -> Option<&Server> {
+        let socket = self.socket_for(address, named)?;
+        let way = (&named.url, address, socket.0.ip());
+        let known =
+            self.servers.iter().position(|it| (&it.named.url, it.address, it.socket.0.ip()) == way);
+        let at = known.unwrap_or_else(|| {
+            self.servers.push(Server::new(named.clone(), address, socket));
+            self.servers.len() - 1
+        });
+        let server = &mut self.servers[at];
+        if server.named != *named {
+            server.named = named.clone();
+            server.renew();
+        }
+        server.turn = server.turn.or(Some(turn));
+        Some(server)
     }
 
     fn socket_for(&mut self, address: SocketAddr, named: &IceServer) -> Option<Socket> {
@@ -264,14 +321,19 @@ impl Sockets {
     }
 
     fn gather(&mut self) {
-        let servers = || self.servers.iter().filter(|it| it.is_routed);
+        let servers = || self.servers.iter().filter(|it| it.is_routed());
         let mut hosts = Vec::from_iter(self.outer().map(|it| it.0));
         hosts.retain(|it| self.addresses.contains(&it.ip()));
-        hosts.sort_by_key(|&host| servers().all(|it| it.socket.0 != host));
+        let is_idle = |host| servers().all(|it| it.socket.0 != host);
+        let is_usual = |host: SocketAddr| {
+            self.outer().find(|it| it.0.ip() == host.ip()).is_some_and(|it| it.0 == host)
+        };
+        hosts.retain(|&it| is_usual(it) || !is_idle(it));
+        hosts.sort_by_key(|&it| is_idle(it));
         let hosts = hosts.into_iter().map(|it| Candidate::host(it, "udp"));
         let seen = servers()
             .filter_map(|it| Some(Candidate::server_reflexive(it.public?, it.socket.0, "udp")));
-        let relayed = servers().filter(|it| it.failure().is_none()).filter_map(|it| {
+        let relayed = servers().filter(|it| !it.is_silent()).filter_map(|it| {
             Some(Candidate::relayed(it.relay.as_ref()?.address, it.socket.0, "udp"))
         });
         let mut candidates = Vec::<Candidate>::new();

@@ -1,7 +1,6 @@
 //! A relay over TCP or TLS, for a player whose UDP is blocked.
 //!
 //! A task passes messages between the stream and a socket on loopback, so all else sees one more server that takes UDP.
-//! `turn-client-proto` has a client for TCP, but it does not pad a channel's data, which RFC 8656 and coturn demand.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};

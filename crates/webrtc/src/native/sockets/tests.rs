@@ -1,8 +1,8 @@
 use skidline_sync::SecretKey;
 use stun_types::attribute::XorMappedAddress;
-use stun_types::message::{Message, MessageWriteVec};
+use stun_types::message::{Message, MessageClass, MessageWriteVec};
 use stun_types::prelude::*;
-use turn_client_proto::types::attribute::Lifetime;
+use turn_types::attribute::Lifetime;
 
 use super::*;
 use crate::letter::{Down, encode};
@@ -56,13 +56,16 @@ fn one_who_dials_learns_its_routers_new_address_and_offers_the_old_no_more() {
 fn attend(sockets: &mut Sockets, server: &UdpSocket, relayed: SocketAddr, peer: IpAddr) -> bool {
     use stun_types::attribute::{ErrorCode, Nonce, Realm};
     use stun_types::message::{IntegrityAlgorithm, LongTermKeyCredentials};
-    use turn_client_proto::types::attribute::{XorPeerAddress, XorRelayedAddress};
-    use turn_client_proto::types::message::{ALLOCATE, CREATE_PERMISSION};
+    use turn_types::attribute::{XorPeerAddress, XorRelayedAddress};
+    use turn_types::message::{ALLOCATE, CREATE_PERMISSION};
 
     let (mut buffer, mut is_asked) = ([0; 2048], false);
     sockets.tick();
     while let Ok((length, local)) = server.recv_from(&mut buffer) {
         let request = Message::from_bytes(&buffer[..length]).unwrap();
+        if !request.has_class(MessageClass::Request) {
+            continue;
+        }
         let (id, mut answer) =
             (request.transaction_id(), Message::builder_success(&request, MessageWriteVec::new()));
         is_asked |= request.has_method(CREATE_PERMISSION)

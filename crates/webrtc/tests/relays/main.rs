@@ -1,113 +1,17 @@
 //! Endpoints and coturn with the sample settings. `.ci/relays` runs these in a network of their own, where each has some addresses.
 
-#[path = "common/race.rs"]
+mod demand;
+#[path = "../common/race.rs"]
 mod race;
+mod rfc;
+mod rig;
 
-use std::net::{IpAddr, TcpListener};
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use race::Race;
+use rig::*;
 use skidline_net::fresh_key;
-use skidline_webrtc::{Endpoint, IceServer, Introducer, Meeting, NoPath, Path, Trouble};
-use tempfile::TempDir;
-
-const SECRET: &str = "secret";
-
-struct Relay {
-    ip: IpAddr,
-    process: Child,
-    folder: TempDir,
-}
-
-fn ip(number: u8) -> IpAddr {
-    assert!(std::env::var_os("SKIDLINE_OWN_NETWORK").is_some(), "run it by .ci/relays");
-    [198, 51, 100, number].into()
-}
-
-fn sh(script: String) {
-    let output = Command::new("sh").args(["-ec", &script]).output().unwrap();
-    assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
-}
-
-/// Drops what matches, until the function that it gives is called.
-fn cut(what: String) -> impl FnOnce() {
-    filter(what + " drop")
-}
-
-fn filter(rule: String) -> impl FnOnce() {
-    let table = format!("inet t{}", skidline_webrtc::random::<8>());
-    sh(format!(
-        "nft 'table {table} {{ chain c {{ type filter hook input priority 0; {rule}; }}; }}'"
-    ));
-    move || sh(format!("nft delete table {table}"))
-}
-
-impl Relay {
-    fn start(number: u8, flags: &[&str]) -> Relay {
-        let (ip, folder) = (ip(number), TempDir::new().unwrap());
-        sh(format!(
-            "cd {}; openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=relay -keyout key -out cert \
-            -addext subjectAltName=IP:{ip} -addext basicConstraints=CA:FALSE; openssl x509 -in cert -outform der -out der",
-            folder.path().display()
-        ));
-        let own = format!(
-            "--static-auth-secret {SECRET} -L {ip} -E {ip} -m 1 --cert ./cert --pkey ./key -l stdout --pidfile pid --db db"
-        );
-        let mut command = Command::new("turnserver");
-        command.args(["-c", concat!(env!("CARGO_MANIFEST_DIR"), "/turnserver.conf")]);
-        command
-            .args(own.split(' '))
-            .args(flags)
-            .current_dir(&folder)
-            .stdout(Stdio::null())
-            .stderr(Stdio::null());
-        let relay = Relay { ip, process: command.spawn().unwrap(), folder };
-        let is_up = |_| {
-            std::thread::sleep(Duration::from_millis(50));
-            IceServer::round_trip(&format!("turn:{ip}"), Duration::from_millis(300)).is_ok()
-        };
-        assert!((0..600).any(is_up), "coturn does not answer");
-        relay
-    }
-
-    fn login(&self) -> IceServer {
-        login(&format!("turn:{}", self.ip))
-    }
-}
-
-impl Drop for Relay {
-    fn drop(&mut self) {
-        let _ = (self.process.kill(), self.process.wait());
-    }
-}
-
-fn login(url: &str) -> IceServer {
-    IceServer::expiring(url, SECRET, "ann", UNIX_EPOCH.elapsed().unwrap().as_secs() + 600)
-}
-
-/// At an introducer of its own, which has the relays' secret.
-fn meeting(number: u8, relays: &[&Relay]) -> Meeting {
-    let listener = TcpListener::bind((ip(number), 80)).unwrap();
-    let ice_servers =
-        relays.iter().map(|it| IceServer { url: it.login().url, ..IceServer::default() }).collect();
-    let introducer =
-        Introducer { ice_servers, relay_secret: Some(SECRET.into()), ..Introducer::default() };
-    std::thread::spawn(|| introducer.serve(listener));
-    Meeting::new(format!("http://{}", ip(number)), "room")
-}
-
-fn open(number: u8, hide_address: bool, meeting: &Meeting) -> Endpoint {
-    Endpoint::open(
-        fresh_key(),
-        &Meeting { bind: Some(ip(number)), hide_address, ..meeting.clone() },
-    )
-    .unwrap()
-}
-
-fn says(endpoint: &Endpoint, words: &str) -> bool {
-    endpoint.troubles().iter().any(|it| it.to_string().contains(words))
-}
+use skidline_webrtc::{Endpoint, IceServer, Meeting, NoPath, Path, Trouble};
 
 #[test]
 #[ignore = "needs coturn"]
