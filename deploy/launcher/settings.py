@@ -39,6 +39,7 @@ class Part:
     port: int
     host: str = ""
     public_address: str = ""
+    place: str = ""
     peer_port: int = 0
     patroni_port: int = 0
     tls_port: int = 0
@@ -121,7 +122,7 @@ def parts_of(kind: str, table: Any) -> list[Part]:
 
 def part_of(kind: str, label: str, fields: Any) -> Part:
     needed, name = {"address", "port"} | KINDS[kind], f"{kind} {label}".strip()
-    allowed = needed | ({"public_address"} if kind == "relay" else set())
+    allowed = needed | ({"public_address", "place"} if kind == "relay" else set())
     if not isinstance(fields, dict) or not needed <= fields.keys() <= allowed:
         raise Problem(f"{name} must have just these: {', '.join(sorted(needed))}")
     for key, value in fields.items():

@@ -8,6 +8,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod bearings;
 #[cfg(not(target_arch = "wasm32"))]
 mod blocking;
 mod client;
@@ -26,14 +27,15 @@ mod timing;
 #[cfg(not(target_arch = "wasm32"))]
 mod trust;
 
+pub use bearings::RELAYS_KEPT;
 #[cfg(not(target_arch = "wasm32"))]
 pub use blocking::{BlockingClient, Called};
 pub use client::{Client, Error, time_to_send};
 pub use errands::{Done, Errands, HandedIn, LONGEST_MESSAGE, Report, WithErrands};
 pub use messages::{
     About, Board, Call, Entrant, Entry, FURTHEST_MS, Folio, ICE, Link, LinkKind, Lost, MOST_DELAYS,
-    MOST_RECEIPTS, Mode, Party, Problem, RaceState, Reached, Receipt, Relay, Site, Wait, paper_id,
-    proof_id,
+    MOST_RECEIPTS, Mode, Party, Problem, RaceState, Reached, Receipt, Relay, RelayRequest, Site,
+    Wait, paper_id, proof_id,
 };
 pub use pause::Pause;
 pub use platform::http_client;
@@ -44,3 +46,4 @@ pub use receipts::{CHECK_EVERY, Doubted, RECENT, Receipts};
 pub use saved::{Paper, save_call, save_call_again, save_link};
 pub use seeking::{Seeker, Step};
 pub use signing::{Credentials, Sealed, Signed, unix_ms};
+pub use timing::round_trip_to;

@@ -66,13 +66,29 @@ impl Default for Board {
     }
 }
 
-/// One of the league's TURN relays.
+/// A place where the league has TURN relays.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Site {
     /// Its name among an entry's `delays`.
     pub name: String,
-    /// As a browser takes it, such as `turn:HOST:PORT`.
+    /// One of them, as a browser takes it, such as `turn:HOST:PORT`.
     pub url: String,
+    /// Another, in case that one has died. The quicker counts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spare: Option<String>,
+}
+
+/// A request for the player's own two relays.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct RelayRequest {
+    /// Its `delays` say where. It is admitted as for the queue, and does not join that.
+    pub entry: Entry,
+    /// The addresses that the player was last given. It keeps them while they are near and alive.
+    #[serde(default)]
+    pub held: Vec<String>,
+    /// Those that are of no use to it.
+    #[serde(default)]
+    pub unusable: Vec<String>,
 }
 
 /// The `only_via` of a player who races over ICE, through the relays of its call. It meets only others who do.
@@ -100,7 +116,7 @@ pub struct Entry {
     /// Where the player is, for one who has measured nothing.
     #[serde(default)]
     pub region: Option<String>,
-    /// Milliseconds, one way, to each of up to 16 of the league's relays, or regions of the studio's.
+    /// Milliseconds, one way, to each of up to 16 of the league's places, or regions of the studio's.
     #[serde(default)]
     pub delays: BTreeMap<String, u16>,
     /// The player agrees to rivals who are over 110 ms away, if there are no nearer ones.
@@ -172,7 +188,7 @@ pub struct Call {
     pub introducer: Option<String>,
 }
 
-/// A TURN relay, with a login that expires some minutes after the race.
+/// A TURN relay, with a login that expires.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Relay {
     pub url: String,

@@ -1,5 +1,6 @@
-//! How far the league's relays are.
+//! How far the league's places are.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::Site;
@@ -19,12 +20,20 @@ pub async fn delays_to(sites: &[Site]) -> Vec<(String, u16)> {
     if delays.is_empty() { time_all(sites, true).await } else { delays }
 }
 
+/// To the relay at `url`, if it answers within two seconds.
+pub async fn round_trip_to(url: &str) -> Option<Duration> {
+    time(url, false).await
+}
+
 async fn time_all(sites: &[Site], is_udp_shut: bool) -> Vec<(String, u16)> {
-    let time = |Site { name, url }| async move { Some((time(&url, is_udp_shut).await?, name)) };
+    let time = |name, url: String| async move { Some((time(&url, is_udp_shut).await?, name)) };
     let mut timings = JoinSet::new();
-    sites.iter().take(MOST_SITES).for_each(|site| _ = timings.spawn(time(site.clone())));
-    let mut found = earliest(timings, AFTER_THE_FIRST).await;
+    for Site { name, url, spare } in sites.iter().take(MOST_SITES) {
+        spare.iter().chain([url]).for_each(|it| _ = timings.spawn(time(name.clone(), it.clone())));
+    }
+    let (mut found, mut names) = (earliest(timings, AFTER_THE_FIRST).await, BTreeSet::new());
     found.sort();
+    found.retain(|it| names.insert(it.1.clone()));
     let one_way = |(trip, name): (Duration, _)| (name, trip.as_micros().div_ceil(2000) as u16);
     found.into_iter().map(one_way).collect()
 }

@@ -150,7 +150,7 @@ fn any_origin() -> CorsLayer {
 /// Where the seats of a race over ICE meet, unless the operator has named another place.
 fn rooms(league: &League) -> Router<Arc<League>> {
     let relays = &league.settings.relays;
-    if relays.sites.is_empty() || relays.introducer.is_some() {
+    if relays.sites.is_empty() || !relays.introducer.is_empty() {
         return Router::new();
     }
     Introducer::default().routes().expect("it has no server to refuse").with_state(())

@@ -124,6 +124,7 @@ impl League {
         let mut chores = JoinSet::new();
         chores.spawn_on(chores::run(league.clone()), batch::BACK_ROOM.handle());
         tokio::select! {
+            () = league.settings.relays.watch() => {}
             ended = chores.join_next() => panic!("a copy must not serve without its chores: {ended:?}"),
             () = http::serve(league.clone(), listener, stop) => chores.shutdown().await,
         }

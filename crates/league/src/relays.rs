@@ -1,25 +1,36 @@
-//! The league's relays: players time them, and each call names the two that are best for its race.
+//! The league's relays. Those of one name are a place, which players time. Each player, and each call, is given two that are near.
+
+mod pools;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use skidline_league_client::{Entry, FURTHEST_MS, ICE, Relay, Site, unix_ms};
+use skidline_league_client::{
+    Entry, FURTHEST_MS, ICE, RELAYS_KEPT, Relay, RelayRequest, Site, unix_ms,
+};
 use skidline_sync::Config;
 use skidline_webrtc::IceServer;
 
 use crate::refusal::Refusal;
+use pools::{Pool, Use};
 
 /// A client times no more.
 const MOST_SITES: usize = 64;
 /// A login lasts for twice its race's length and this, since a seat that rejoins needs it again.
 const LOGIN_SLACK_SECONDS: u64 = 600;
+/// A player keeps its relays while their place is no more than this further than its nearest. Timings differ by as much.
+const SETTLED_MS: u16 = 5;
+/// Of the addresses that a player says it holds, or can't use, so many are looked at.
+const MOST_URLS: usize = 16;
 
 type Delays = BTreeMap<String, u16>;
 
 #[derive(Clone, Default, clap::Args)]
 pub struct Relays {
-    /// A TURN relay of yours, such as fra=turn:HOST:3478,turns:HOST:443. Give each one. Players time them, and meet rivals who are near.
+    /// A TURN relay of yours, such as fra=turn:HOST:3478,turns:HOST:443. Give each one. Those of one NAME are a place, and share its load. Players time the places, and meet rivals who are near.
     // In the simulated world, twelve bring a race's worst delay at p90 from 164 ms to 53. There is none by default
     // since they are the studio's to run. Give them in any league that spans more than a continent. See
     // `journal/near-races.md`.
@@ -28,12 +39,14 @@ pub struct Relays {
     /// What the relays check logins by: coturn's static-auth-secret.
     #[arg(long, value_name = "SECRET", env = "SKIDLINE_RELAY_SECRET", hide_env_values = true)]
     pub relay_secret: Option<String>,
-    /// Where the seats of a race are introduced, if there are relays [default: the league itself, on SQLite]
+    /// Where the seats of a race are introduced, if there are relays. Give several, and they share the races [default: the league itself, on SQLite]
     #[arg(long, value_name = "URL", requires = "sites")]
-    pub introducer: Option<reqwest::Url>,
+    pub introducer: Vec<reqwest::Url>,
+    #[arg(skip)]
+    pub(crate) pools: Arc<OnceLock<Vec<Pool>>>,
 }
 
-/// One relay, with each way to reach it. Players time the first.
+/// One relay, with its place and each way to reach it. The first is timed.
 #[derive(Clone)]
 pub struct Station {
     pub name: String,
@@ -59,23 +72,45 @@ impl Relays {
         if self.sites.is_empty() {
             return Ok(());
         }
-        let names = BTreeSet::from_iter(self.sites.iter().map(|it| &it.name));
-        ensure!(names.len() == self.sites.len(), "two relays have one name");
-        ensure!(names.len() <= MOST_SITES, "there are over {MOST_SITES} relays");
+        let urls = BTreeSet::from_iter(self.sites.iter().map(|it| (&it.name, &it.urls[0])));
+        ensure!(urls.len() == self.sites.len(), "one place has the same relay twice");
+        ensure!(
+            self.pools().len() <= MOST_SITES,
+            "there are over {MOST_SITES} places: give the relays of one place one name"
+        );
         let has_secret = self.relay_secret.as_ref().is_some_and(|it| !it.is_empty());
         ensure!(has_secret, "--relay needs --relay-secret, or SKIDLINE_RELAY_SECRET");
         ensure!(
-            self.introducer.is_some() || !may_have_copies,
+            !self.introducer.is_empty() || !may_have_copies,
             "with --database, --relay needs --introducer, since all seats of a race must meet in one process: give the URL of a `skidline serve`"
         );
         Ok(())
     }
 
+    fn pools(&self) -> &[Pool] {
+        self.pools.get_or_init(|| pools::of(&self.sites))
+    }
+
+    pub(crate) fn places(&self) -> impl Iterator<Item = &String> {
+        self.pools().iter().map(|it| &it.name)
+    }
+
     pub(crate) fn listed(&self) -> Vec<Site> {
-        self.sites
-            .iter()
-            .map(|it| Site { name: it.name.clone(), url: it.urls[0].clone() })
-            .collect()
+        let site = |pool: &Pool| {
+            let mut urls = pool.to_time();
+            Some(Site { name: pool.name.clone(), url: urls.next()?, spare: urls.next() })
+        };
+        self.pools().iter().filter_map(site).collect()
+    }
+
+    /// Finds out which relays are dead, for as long as it is polled.
+    pub(crate) async fn watch(&self) {
+        pools::watch(self.pools()).await
+    }
+
+    /// For one race.
+    pub(crate) fn introducer(&self) -> Option<String> {
+        fastrand::choice(&self.introducer).map(|it| it.as_str().trim_end_matches('/').into())
     }
 
     /// Refuses an entry that would wait for ever, or be called to a race that it can't reach.
@@ -94,31 +129,67 @@ impl Relays {
     /// For players with these delays. It goes by the relays alone, since a region that a player names is only a guess.
     pub(crate) fn input_delay(&self, players: &[&Delays]) -> Option<u8> {
         let round_trip = |a: &Delays, b: &Delays| {
-            let via =
-                |it: &Station| Some(u64::from(*a.get(&it.name)?) + u64::from(*b.get(&it.name)?));
-            self.sites.iter().filter_map(via).min().map(|ms| Duration::from_millis(2 * ms))
+            let via = |it: &String| Some(u64::from(*a.get(it)?) + u64::from(*b.get(it)?));
+            self.places().filter_map(via).min().map(|ms| Duration::from_millis(2 * ms))
         };
         let row = |a: &&Delays| players.iter().map(|b| round_trip(a, b)).collect();
         let round_trips: Option<Vec<_>> = players.iter().map(row).collect();
         Some(Config::default().input_delay_for(&round_trips?))
     }
 
-    /// The two that most of them have reached, and then whose furthest player is nearest. So a dead one is soon named no more.
+    /// For a race: two, from the place that most of them have reached, and then whose furthest player is nearest.
     pub(crate) fn nearest(&self, players: &[&Delays], race: &str, seconds: u32) -> Vec<Relay> {
-        let mut sites = Vec::from_iter(&self.sites);
-        // Those of one city share its races.
-        fastrand::shuffle(&mut sites);
-        sites.sort_by_cached_key(|site| {
-            let delays = players.iter().filter_map(|it| it.get(&site.name));
+        let distance = |pool: &Pool| {
+            let delays = players.iter().filter_map(|it| it.get(&pool.name).copied());
             (players.len() - delays.clone().count(), delays.max())
-        });
+        };
+        let urls = self.two(distance, Use::Race, (&[], &[]));
+        self.logins(&urls, race, 2 * u64::from(seconds))
+    }
+
+    /// For one player, whose races last for up to `seconds`. A key costs nothing, so a relay's quota goes by the address that asks.
+    pub(crate) fn lease(&self, request: &RelayRequest, from: IpAddr, seconds: u32) -> Vec<Relay> {
+        let [held, unusable] =
+            [&request.held, &request.unusable].map(|it| &it[..it.len().min(MOST_URLS)]);
+        let distance = |pool: &Pool| {
+            let is_held = held.first().is_some_and(|it| pool.has(it));
+            let ms = request.entry.delays.get(&pool.name);
+            let ms = ms.map(|it| it.saturating_add(if is_held { 0 } else { SETTLED_MS }));
+            (ms.is_none(), ms, !held.iter().any(|it| pool.has(it)))
+        };
+        let mut urls = self.two(distance, Use::Player, (held, unusable));
+        if urls.is_empty() {
+            urls = self.two(distance, Use::Player, (held, &[]));
+        }
+        self.logins(&urls, &from.to_string(), 2 * (RELAYS_KEPT.as_secs() + u64::from(seconds)))
+    }
+
+    fn two<D: Ord>(
+        &self,
+        distance: impl Fn(&Pool) -> D,
+        purpose: Use,
+        wishes: (&[String], &[String]),
+    ) -> Vec<String> {
+        let (mut pools, mut given) = (Vec::from_iter(self.pools()), Vec::new());
+        // Those that are as near share the load.
+        fastrand::shuffle(&mut pools);
+        pools.sort_by_cached_key(|it| distance(it));
+        for pool in pools {
+            if given.len() < 2 {
+                pool.give(&mut given, purpose, wishes, unix_ms());
+            }
+        }
+        given.concat()
+    }
+
+    fn logins(&self, urls: &[String], user: &str, seconds: u64) -> Vec<Relay> {
         let secret = self.relay_secret.as_deref().unwrap_or_default();
-        let expires = unix_ms() as u64 / 1000 + 2 * u64::from(seconds) + LOGIN_SLACK_SECONDS;
+        let expires = unix_ms() as u64 / 1000 + seconds + LOGIN_SLACK_SECONDS;
         let login = |url: &String| {
             let IceServer { url, username, password } =
-                IceServer::expiring(url, secret, race, expires);
+                IceServer::expiring(url, secret, user, expires);
             Relay { url, username, password }
         };
-        sites.into_iter().take(2).flat_map(|it| &it.urls).map(login).collect()
+        urls.iter().map(login).collect()
     }
 }

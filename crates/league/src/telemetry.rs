@@ -124,10 +124,11 @@ impl League {
 
     /// A relay that has died is soon timed by nobody.
     pub(crate) fn count_timings(&self, entry: &Entry) {
-        let sites = self.settings.relays.sites.iter();
-        for site in sites.filter(|_| entry.only_via.as_deref() == Some(ICE)) {
-            let answered = entry.delays.contains_key(&site.name).to_string();
-            let labels = [("relay", site.name.clone()), ("answered", answered)];
+        for place in
+            self.settings.relays.places().filter(|_| entry.only_via.as_deref() == Some(ICE))
+        {
+            let answered = entry.delays.contains_key(place).to_string();
+            let labels = [("relay", place.clone()), ("answered", answered)];
             self.metrics.races.timings.get_or_create(&labels).inc();
         }
     }
@@ -138,7 +139,7 @@ impl League {
     }
 
     fn labels(&self, build: &str, region: Option<&str>) -> Labels {
-        let relays = self.settings.relays.sites.iter().map(|it| &it.name);
+        let relays = self.settings.relays.places();
         let region = relays.chain(&self.settings.regions).find(|it| Some(it.as_str()) == region);
         let build = if self.builds.is_named(build) { build } else { OTHER };
         [("build", build.into()), ("region", region.map_or(OTHER, |it| it).into())]

@@ -10,7 +10,8 @@ use axum::{Extension, Json, Router, routing};
 use serde::Deserialize;
 use skidline_league_client::{
     About, Board, Call, Done, Entry, Errands, KeptPaper, Leaderboard, Link, Lost, MOST_RECEIPTS,
-    PlayerPage, Problem, RacePage, Reached, Receipt, Signed, Wait, WithErrands, proof_id, unix_ms,
+    PlayerPage, Problem, RacePage, Reached, Receipt, Relay, RelayRequest, Signed, Wait,
+    WithErrands, proof_id, unix_ms,
 };
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
 use utoipa::{IntoParams, OpenApi};
@@ -43,6 +44,7 @@ pub fn router() -> Router<Arc<League>> {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(about))
         .routes(routes!(enter, leave))
+        .routes(routes!(relays))
         .routes(routes!(run_errands))
         .routes(routes!(hand_in_result, result))
         .routes(routes!(hand_in_abandonment))
@@ -109,6 +111,21 @@ async fn enter(
             (StatusCode::ACCEPTED, Json(WithErrands { main, errands })).into_response()
         }
     })
+}
+
+/// Each address of the player's own two relays, the first to use first. Their logins last for an hour and a race.
+#[utoipa::path(post, path = "/v1/relays", security(("player" = [])), request_body = RelayRequest,
+    responses((status = 200, body = Vec<Relay>), (status = "4XX", body = Problem)))]
+async fn relays(
+    State(league): Shared,
+    Extension(from): Extension<IpAddr>,
+    request: ByPlayer,
+) -> Result<Json<Vec<Relay>>, Refusal> {
+    let asked: RelayRequest = request.read()?;
+    league.builds.admit(&asked.entry.build)?;
+    league.accounts.admit(&request.key, &asked.entry).await?;
+    let longest = league.settings.modes().iter().map(|it| it.seconds).max();
+    Ok(Json(league.settings.relays.lease(&asked, from, longest.unwrap_or_default())))
 }
 
 /// Does the `errands` of a player who is not asking for a race. The answer's `errands` are a `Done`.

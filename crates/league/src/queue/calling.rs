@@ -141,7 +141,7 @@ fn call(league: &League, mode: &Mode, group: &[&Ticket], now: i64) -> Result<(Ra
         entrants,
         input_delay: relays.input_delay(&delays),
         relays: relays.nearest(&delays, &id, seconds),
-        introducer: relays.introducer.as_ref().map(|it| it.as_str().trim_end_matches('/').into()),
+        introducer: relays.introducer(),
     };
     let race = Race::called(&call, now);
     Ok((race, SignedCall { race: id, signed: json(&Signed::seal(&league.key, &call)) }))

@@ -1,8 +1,9 @@
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::Parser;
 use skidline_league::{League, Settings};
-use skidline_league_client::{Call, Entry, Error, ICE, Seeker, Step, unix_ms};
+use skidline_league_client::{Call, Entry, Error, ICE, Relay, RelayRequest, Seeker, Step, unix_ms};
 use skidline_net::fresh_key;
 use skidline_webrtc::IceServer;
 use tokio::net::{TcpListener, UdpSocket};
@@ -102,7 +103,7 @@ async fn relays_that_could_not_work_are_refused_at_the_start() {
         ("--relay a=stun:localhost", "like fra="),
         ("--relay a=turn:localhost:0", "port"),
         ("--relay a=turn:localhost", "--relay-secret"),
-        ("--relay a=turn:localhost --relay a=turn:localhost:9", "one name"),
+        ("--relay a=turn:localhost --relay a=turn:localhost", "same relay twice"),
         (
             "--relay a=turn:localhost --relay-secret s --database postgres://127.0.0.1:1",
             "--introducer",
@@ -125,4 +126,106 @@ async fn a_player_whom_no_relay_answers_is_told_so_and_races_once_one_does() {
     answer(silent, 0);
     let its_call = async { while !matches!(seeker.step().await.unwrap(), Step::Called(..)) {} };
     assert!(tokio::join!(seek(&field, entry("")), its_call).0.input_delay.is_some());
+}
+
+fn urls(relays: Vec<Relay>) -> Vec<String> {
+    relays.into_iter().map(|it| it.url).collect()
+}
+
+#[tokio::test]
+async fn a_place_shares_its_players_among_its_live_relays_and_each_keeps_its_own() {
+    let [a, b, c, far, dead] =
+        [relay(0).await, relay(0).await, relay(0).await, relay(0).await, relay(1 << 30).await];
+    let field = with_relays(&format!(
+        "--relay x={dead} --relay x={a} --relay x={b} --relay x={c} --relay y={far}"
+    ))
+    .await;
+    let ask = async |delays: &[_], held: &[String], unusable: &[String]| {
+        let request =
+            RelayRequest { entry: at(delays), held: held.into(), unusable: unusable.into() };
+        urls(field.copies[0].relays(&fresh_key(), &request).await.unwrap())
+    };
+    let (near, held) = ([("x", 10), ("y", 30)], [dead.clone()]);
+    let until_it_is_missed = async {
+        while ask(&near, &held, &[]).await[0] == dead {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), until_it_is_missed).await.unwrap();
+    let about = field.copies[0].get::<skidline_league_client::About>("/v1/league").await.unwrap();
+    assert_eq!(
+        Vec::from_iter(about.relays.iter().map(|it| (&*it.name, it.spare.is_some()))),
+        [("x", true), ("y", false)]
+    );
+
+    let mut firsts = BTreeMap::<_, u32>::new();
+    for _ in 0..30 {
+        *firsts.entry(ask(&near, &[], &[]).await.remove(0)).or_default() += 1;
+    }
+    assert!(firsts.len() == 3 && !firsts.contains_key(&dead), "{firsts:?}");
+
+    let held = [c.clone(), a.clone()];
+    assert_eq!(ask(&near, &held, &[]).await, held);
+    assert_eq!(ask(&[("x", 10), ("y", 8)], &held, &[]).await, held);
+    assert_eq!(ask(&[("x", 30), ("y", 8)], &held, &[]).await, [far, c.clone()]);
+    assert_eq!(ask(&near, &held, &[c]).await, [a, b]);
+}
+
+#[tokio::test]
+async fn a_player_keeps_its_relays_across_races_until_one_is_of_no_use() {
+    let [a, b, c] = [relay(0).await, relay(0).await, relay(0).await];
+    let field = with_relays(&format!("--relay x={a} --relay x={b} --relay x={c}")).await;
+    let key = fresh_key();
+    let relays = async |unusable: &[String]| {
+        Seeker::new(&field.copies[0], &key, entry("")).relays(unusable).await.unwrap()
+    };
+    let first = relays(&[]).await;
+    let (expires, user) = first[0].username.split_once(':').unwrap();
+    let expires: u64 = expires.parse().unwrap();
+    assert!(expires > unix_ms() as u64 / 1000 + 3600 && user == "127.0.0.1");
+    assert_eq!(first[0].password, IceServer::expiring(&a, "hush", user, expires).password);
+    // A new login would expire later.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(relays(&[]).await, first);
+    let (first, next) = (urls(first.clone()), urls(relays(&urls(first)[..1]).await));
+    assert!(next[0] == first[1] && !first.contains(&next[1]));
+}
+
+/// A relay that takes a round trip of 400 ms over its first so many requests, and then none.
+async fn relay_behind_a_queue(slow: usize) -> String {
+    let socket = std::sync::Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap());
+    let url = format!("turn:{}", socket.local_addr().unwrap());
+    tokio::spawn(async move {
+        let mut message = [0; 20];
+        for count in 0.. {
+            let (socket, from) = (socket.clone(), socket.recv_from(&mut message).await.unwrap().1);
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(if count < slow { 400 } else { 0 })).await;
+                socket.send_to(&message, from).await
+            });
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn one_bad_timing_only_holds_a_player_up() {
+    let field = with_relays(&format!("--relay a={}", relay_behind_a_queue(3).await)).await;
+    let mut seeker = Seeker::new(&field.copies[0], &fresh_key(), entry(""));
+    assert!(matches!(seeker.step().await, Ok(Step::HeldUp(it)) if it.is("too_far")));
+    let its_call = async { while !matches!(seeker.step().await.unwrap(), Step::Called(..)) {} };
+    tokio::join!(seek(&field, at(&[("a", 1)])), its_call);
+}
+
+#[tokio::test]
+async fn a_player_who_is_far_from_everywhere_is_refused_in_the_end() {
+    let field = with_relays(&format!("--relay a={}", relay_behind_a_queue(usize::MAX).await)).await;
+    let mut seeker = Seeker::new(&field.copies[0], &fresh_key(), entry(""));
+    let refusal = loop {
+        match seeker.step().await {
+            Ok(step) => assert!(matches!(step, Step::HeldUp(_))),
+            Err(error) => break error,
+        }
+    };
+    assert!(refusal.is("too_far"));
 }
