@@ -33,6 +33,24 @@ whom the matcher holds for 3 to 10 s with no fault at all. Those still race, and
 
 **Supervisor restarts a part at once** if it never gives up, which took most of two cores while four parts could not start. Each now pauses for a second first.
 
+## Several introducers
+
+One has a single thread and takes 10,000 callers, which stopped a league at [1,250 races](where-the-time-goes.md). A room is only its path, and introducers share nothing, so the proxy picks one by a consistent hash of the path.
+That alone is wrong: when one comes back, the rooms that had moved get their later guests sent to it, and those meet nobody. So the proxy also remembers each room's introducer for as long as a socket is in it. `keeps_each_room_together` fails without that.
+
+They must be on the proxy's loopback, since an introducer takes only 256 callers from any other address. So the proxy's machine bounds them, at about 10,000 callers a core. That was not measured.
+
+## How soon a silent primary is replaced
+
+Patroni's lock lasted 15 s, and nothing is confirmed meanwhile. It now lasts 8, with 3 s for etcd to answer.
+
+| seconds to the promotion, one trial each, at a load of 100 to 290 | 15 s | 8 s |
+|---|--:|--:|
+| The primary hangs | 16.8 | 10.5 |
+| Its machine is lost | 14.7 | 7.8 |
+
+The price is that a Patroni which stalls for 8 s loses its primary, which costs a few seconds and no receipt. Less was not tried: the lock must outlast a round and two such waits for etcd, whose own election takes up to 2 s.
+
 ## Not tried
 
 Real separate machines, a cut network, disks that lose what was not synced, a load above about ten races a second, and the dashboard in Grafana, which neither Debian nor conda-forge offered.
