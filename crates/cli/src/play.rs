@@ -57,7 +57,6 @@ pub fn play(args: PlayArgs) -> Result<ExitCode> {
         Some(path) => Scenario::load(path)?,
         None => Scenario { seconds: SECONDS, ..Scenario::built_in() },
     };
-    ensure!(!scenario.has_shared_line(), "line_of: only `sim` can put several seats on one line");
     let seat = args.seat.and_then(|seat| Seat::new(seat.into()));
     let seat = seat.or(scenario.steady().iter().next());
     let seat = seat.context("the scenario has a fault for every seat: choose one with --seat")?;

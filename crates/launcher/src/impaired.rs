@@ -11,14 +11,33 @@ use std::io;
 use std::net::SocketAddr;
 
 use skidline_lab::network::{Lane, Network, Queue};
+use skidline_lab::plan::Plan;
 use skidline_lab::record::FaultLine;
 use skidline_net::{Arrival, Transport, Udp, now};
 use skidline_sync::{Seat, Time, Wake};
 
+use crate::orders::{Orders, Who};
+use crate::shared_line;
+
+/// The bit of an envelope's time which says that it has stayed in the house.
+const LOCAL: u64 = 1 << 63;
 /// The most datagrams held at once, as any network has its limits. Three floods stay below it.
 const MOST_HELD: usize = 4096;
 /// The most that one call delivers.
 const BATCH: usize = 32;
+
+/// Both halves of the line of the process that has these `orders`.
+pub fn line(plan: &Plan, orders: &Orders, udp: Udp) -> io::Result<(Stamper, Holder)> {
+    let (Who { seat, restarts, .. }, launched) = (orders.who, Time(orders.launched_us));
+    let (mut network, mut downlink) =
+        (Network::new(plan, seat, restarts), Queue::downlink(plan, seat));
+    if plan.scenario.sharers(seat).len() > 1 {
+        let [up, down] = shared_line::tails(&orders.folder, plan.scenario.line(seat).seat)?;
+        network.share_uplink(up);
+        downlink.iter_mut().for_each(|it| it.share(down));
+    }
+    Ok((Stamper::new(network, launched), Holder::new(udp, downlink, launched)))
+}
 
 /// The sending half.
 pub struct Stamper {
@@ -29,7 +48,7 @@ pub struct Stamper {
 }
 
 impl Stamper {
-    pub fn new(network: Network, launched: Time) -> Stamper {
+    fn new(network: Network, launched: Time) -> Stamper {
         Stamper { network, launched, envelope: Vec::new() }
     }
 
@@ -46,7 +65,8 @@ impl Stamper {
     pub fn stamp(&mut self, lane: Lane, to: Seat, datagram: &[u8], mut send: impl FnMut(&[u8])) {
         let sent = Time(0) + (now() - self.launched);
         for delivery in self.network.send(sent, to, datagram.len(), lane) {
-            let due = (self.launched.0 + delivery.due.0).to_le_bytes();
+            let local = if delivery.is_local { LOCAL } else { 0 };
+            let due = ((self.launched.0 + delivery.due.0) | local).to_le_bytes();
             self.envelope.clear();
             self.envelope.extend_from_slice(&due);
             self.envelope.extend_from_slice(datagram);
@@ -80,7 +100,7 @@ struct Held {
 }
 
 impl Holder {
-    pub fn new(udp: Udp, downlink: Option<Queue>, launched: Time) -> Holder {
+    fn new(udp: Udp, downlink: Option<Queue>, launched: Time) -> Holder {
         Holder { udp, downlink, launched, held: BinaryHeap::new(), count: 0, spare: Vec::new() }
     }
 
@@ -111,14 +131,15 @@ impl Transport for Holder {
             if let Some((due, bytes)) = bytes.split_first_chunk()
                 && self.held.len() < MOST_HELD
             {
-                let due = Time(u64::from_le_bytes(*due)).max(at);
+                let written = u64::from_le_bytes(*due);
+                let due = Time(written & !LOCAL).max(at);
                 self.count += 1;
                 let mut kept = self.spare.pop().unwrap_or_default();
                 bytes.clone_into(&mut kept);
                 self.held.push(Reverse(Held {
                     due,
                     count: self.count,
-                    queued: false,
+                    queued: written & LOCAL != 0,
                     source,
                     bytes: kept,
                 }));

@@ -7,6 +7,7 @@ pub mod impaired;
 mod launcher;
 pub mod orders;
 pub mod peer;
+mod shared_line;
 pub mod system;
 mod tail;
 

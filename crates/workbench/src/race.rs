@@ -49,8 +49,6 @@ pub fn race<G: Playable>(args: RunArgs, mut sideshow: impl Sideshow) -> Result<E
     let plans: Vec<_> = (0..run.races).map(|race| run.plan(race).playing::<G>()).collect();
     let has_twins = plans.iter().any(|plan| !plan.scenario.twinned().is_empty());
     ensure!(!has_twins, "views: only `sim` can give a seat several processes");
-    let shares = plans.iter().any(|plan| plan.scenario.has_shared_line());
-    ensure!(!shares, "line_of: only `sim` can put several seats on one line");
     let feeds = sideshow.begin(&plans, folder)?;
     let Some(mut troubles) = skidline_launcher::run(plans, folder, feeds, &interrupt)? else {
         warn!("interrupted: every peer is stopped");

@@ -6,13 +6,13 @@ use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::Duration;
 
-use skidline_lab::network::{Lane, Network, Queue};
+use skidline_lab::network::Lane;
 use skidline_lab::plan::Plan;
 use skidline_lab::record::FaultLine;
-use skidline_launcher::impaired::{Holder, Stamper};
+use skidline_launcher::impaired::{self, Holder, Stamper};
 use skidline_launcher::orders::{FaultLog, Orders};
 use skidline_net::{Arrival, Transport, Udp};
-use skidline_sync::{Seat, Time, Wake};
+use skidline_sync::{Seat, Wake};
 
 /// The launcher signals only its children, so this seat has to look for faults of its line itself.
 const READ_FAULTS_EVERY: Duration = Duration::from_millis(15);
@@ -25,14 +25,8 @@ pub struct Line {
 
 impl Line {
     pub fn new(plan: &Plan, orders: &Orders, socket: UdpSocket) -> io::Result<Line> {
-        let network = Network::new(plan, orders.who.seat, 0);
-        let udp = Udp::new(socket, orders.routes())?;
-        let downlink = Queue::downlink(plan, orders.who.seat);
-        Ok(Line {
-            stamper: Stamper::new(network, Time(orders.launched_us)),
-            holder: Holder::new(udp, downlink, Time(orders.launched_us)),
-            faults: watch(FaultLog::of(orders))?,
-        })
+        let (stamper, holder) = impaired::line(plan, orders, Udp::new(socket, orders.routes())?)?;
+        Ok(Line { stamper, holder, faults: watch(FaultLog::of(orders))? })
     }
 }
 

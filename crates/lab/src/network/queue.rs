@@ -1,6 +1,7 @@
 //! The queue before a seat's uplink or downlink: first in, first out, and shared with transfers.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use skidline_sync::{Seat, Time};
@@ -21,7 +22,9 @@ pub struct Queue {
     /// How full a transfer keeps it.
     filled: u64,
     /// How much the line will have carried once all that waits is out.
-    tail: u64,
+    tail: AtomicU64,
+    /// In place of that, if other processes use the line too.
+    shared_tail: Option<&'static AtomicU64>,
     /// When the last datagram came.
     latest: Time,
     /// The scenario's transfers through it, by index, and when each was on.
@@ -56,10 +59,16 @@ impl Queue {
             holds: line.carries_in(depth),
             filled: line.carries_in(depth - LEFT_TO_THE_RACE.min(depth / 2)),
             line,
-            tail: 0,
+            tail: AtomicU64::new(0),
+            shared_tail: None,
             latest: Time(0),
             transfers: transfers.map(|(index, _)| (index, NEVER..NEVER)).collect(),
         }
+    }
+
+    /// Makes it one queue with all that are given this `tail`, which begins at 0.
+    pub fn share(&mut self, tail: &'static AtomicU64) {
+        self.shared_tail = Some(tail);
     }
 
     /// The scenario's fault at `index` switched `at` this time.
@@ -74,14 +83,13 @@ impl Queue {
         // A real receiver can learn of datagrams a little out of order.
         self.latest = self.latest.max(at);
         let now = self.latest;
+        let tail = self.shared_tail.unwrap_or(&self.tail);
         for (_, span) in self.transfers.iter().filter(|(_, span)| span.start <= now) {
-            self.tail = self.tail.max(self.line.carried_before(now.min(span.end)) + self.filled);
+            tail.fetch_max(self.line.carried_before(now.min(span.end)) + self.filled, Relaxed);
         }
-        let head = self.line.carried_before(now);
-        if self.tail > head + self.holds {
-            return None;
-        }
-        self.tail = self.tail.max(head) + self.line.cost(len + HEADER_BYTES);
-        Some(self.line.time_of(self.tail))
+        let (head, cost) = (self.line.carried_before(now), self.line.cost(len + HEADER_BYTES));
+        let behind = |tail: u64| (tail <= head + self.holds).then(|| tail.max(head) + cost);
+        let before = tail.fetch_update(Relaxed, Relaxed, behind).ok()?;
+        behind(before).map(|tail| self.line.time_of(tail))
     }
 }

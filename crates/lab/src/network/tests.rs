@@ -227,3 +227,28 @@ fn a_recorded_link_repeats_and_shares_each_chance_by_bytes() {
     assert!(out.windows(7).all(|row| row[6] - row[0] == 100_000));
     assert_ne!(out, burst(2));
 }
+
+#[test]
+fn on_a_lan_housemates_pass_no_queue_and_none_of_the_networks_trouble() {
+    let house = "seat = [{ seat = 0, uplink_kbit = 100 }, { seat = 1, line_of = 0 }]
+        [network]
+        delay_ms = [[20]]";
+    let sent = |keys: &str, to| {
+        let fate =
+            network(&format!("{house}\n{keys}"), 1, 0).send(Time(0), seat(to), 72, Lane::Uplink);
+        fate.into_iter().next().map(|it| (it.due.0, it.is_local))
+    };
+    assert_eq!(sent("lan_ms = 0.5\njitter_ms = 9\nloss = 1", 0), Some((500, true)));
+    assert_eq!([sent("lan_ms = 0.5", 2), sent("", 0)], [Some((28_000, false)); 2]);
+}
+
+#[test]
+fn processes_with_one_tail_wait_behind_each_other() {
+    static TAIL: AtomicU64 = AtomicU64::new(0);
+    let dues = [0, 1].map(|from| {
+        let mut network = network("network.uplink_kbit = 100", from, 0);
+        network.share_uplink(&TAIL);
+        network.send(Time(0), seat(2), 72, Lane::Uplink).into_iter().next().unwrap().due.0
+    });
+    assert_eq!(dues, [8_000, 16_000]);
+}

@@ -1,8 +1,10 @@
 //! Seats that share one line, as two players in one home do.
 
+use std::time::Duration;
+
 use skidline_sync::{Seat, Seats};
 
-use super::{Scenario, SeatSpec};
+use super::{Scenario, SeatSpec, millis};
 
 impl Scenario {
     /// The table that gives the rates and queues of the line which `seat` is on.
@@ -16,8 +18,9 @@ impl Scenario {
         self.everyone().filter(|it| self.line(it).seat == self.line(seat).seat).with(seat)
     }
 
-    pub fn has_shared_line(&self) -> bool {
-        self.seats.iter().any(|spec| spec.line_of.is_some())
+    /// The time from one seat to another, if their packets never leave the house.
+    pub fn lan(&self, from: Seat, to: Seat) -> Option<Duration> {
+        self.network.lan_ms.filter(|_| self.sharers(from).contains(to)).map(millis)
     }
 
     /// The rate of the upload of the line that `seat` is on.

@@ -102,6 +102,7 @@ fn network(network: &NetworkSpec, players: usize) -> Checked {
     within("outage_ms", network.outage_ms, MILLISECONDS)?;
     within("uplink_kbit", network.uplink_kbit, KBIT)?;
     downlink(network.downlink_kbit)?;
+    network.lan_ms.map_or(Ok(()), |ms| within("lan_ms", ms, MILLISECONDS))?;
     within("queue_ms", network.queue_ms, MILLISECONDS)
 }
 

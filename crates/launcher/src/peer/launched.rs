@@ -6,19 +6,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use skidline_lab::game::Playable;
-use skidline_lab::network::{Network, Queue};
 use skidline_lab::plan::Plan;
 use skidline_lab::record::{FaultLine, SCENARIO_FILE, trace_file};
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_net::{DataFolder, Peer, Udp, fresh_life, now};
-use skidline_sync::{Frame, Tick, Time};
+use skidline_sync::{Frame, Tick};
 use skidline_terminal::{Flag, never_wait_to_print};
 use skidline_watch::{Address, Link};
 
 use super::traced::{TraceFile, Traced};
 use super::{Hooks, drive, pass_on};
-use crate::impaired::{Holder, Stamper};
+use crate::impaired::{self, Holder};
 use crate::orders::{Bulletin, FaultLog, News, ORDERS, Orders, Who, link_file};
 use crate::system::{Cues, die_with, listen_for_cues, take_over};
 
@@ -39,9 +38,8 @@ pub fn launched<G: Playable>(feeds: bool) -> Result<ExitCode> {
         TraceFile::start_with_tail(&orders.folder.join(trace_file(seat))).context("the trace")?;
     let plan = Plan::new(scenario(&orders)?, Seed(orders.seed)).playing::<G>();
     let data = DataFolder::new(&orders.data);
-    let stamper = Stamper::new(Network::new(&plan, seat, restarts), Time(orders.launched_us));
     let udp = Udp::new(take_over(orders.listen)?, orders.routes())?;
-    let holder = Holder::new(udp, Queue::downlink(&plan, seat), Time(orders.launched_us));
+    let (stamper, holder) = impaired::line(&plan, &orders, udp)?;
     if let Ok(Some(saved)) = data.saved(&plan.roster) {
         let is_traced = trace.end_at_once(&saved.statement);
         // The process that saved it may have been killed while a straggler still needed it.

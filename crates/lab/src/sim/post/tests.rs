@@ -7,7 +7,8 @@ fn post() -> Post<'static> {
 }
 
 fn inject(post: &mut Post, due: u64, seat: Seat, bytes: &[u8]) {
-    post.launch(Time(due), seat, (post.address(seat), 0), bytes.to_vec());
+    let delivery = Delivery { due: Time(due), flipped_bit: None, is_local: false };
+    post.launch(delivery, seat, (post.address(seat), 0), bytes.to_vec());
 }
 
 fn received(post: &mut Post, now: u64, seat: Seat) -> Vec<u64> {
