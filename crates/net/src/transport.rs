@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use skidline_sync::{Roster, Seat, Time, Wake};
+use skidline_sync::{Roster, Seat, Seats, Time, Wake};
 
 /// The `tracing` target of warnings that name a cause which the race can't see, such as a relay that throttles.
 /// They are rare and in plain words, so a game may show them as they are.
@@ -49,6 +49,12 @@ pub trait Transport {
     /// Tells `locate` the address of each seat, and also sends to any other that it gives, until the
     /// next call. A transport that finds seats by itself needn't.
     fn relocate(&mut self, _locate: impl FnMut(Seat, Option<SocketAddr>) -> Option<SocketAddr>) {}
+
+    /// The seats whose links pass something with a limit of its own, such as a relay, and the kbit/s of that which
+    /// [snapshots may take](skidline_sync::Node::limit_snapshots). It is asked at each tick, and a wrapper passes it on.
+    fn metered(&self) -> Option<(Seats, u32)> {
+        None
+    }
 
     /// Sleeps until `wake` says. It may return early, as it does on a signal.
     fn wait(&mut self, wake: Wake) -> io::Result<()>;

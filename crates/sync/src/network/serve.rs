@@ -186,6 +186,7 @@ impl Network {
         }
         while let Some((snapshot, busy)) = &mut owed.snapshot
             && let Some(&id) = owed.pieces.front()
+            && self.quota.allows_a_piece(to, now)
         {
             let piece = |bytes: &[u8]| Part::Piece(snapshot.checkpoint.frame, id, bytes.to_vec());
             if snapshot.piece(id).is_some_and(|it| !self.scheduler.push(class, packet, &piece(it)))
@@ -193,6 +194,7 @@ impl Network {
                 break;
             }
             owed.pieces.pop_front();
+            self.quota.handle_piece(to, now);
             *busy = now;
         }
     }

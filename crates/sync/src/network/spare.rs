@@ -48,10 +48,12 @@ impl Network {
     }
 
     fn write_piece(&mut self, to: Seat, packet: &mut Packet) -> Option<()> {
-        let owed = &mut self.links.get_mut(to)?.owed;
+        let now = self.now.session;
+        let owed = &mut self.links.get_mut(to).filter(|_| self.quota.allows_a_piece(to, now))?.owed;
         let ((snapshot, busy), id) = (owed.snapshot.as_mut()?, owed.pieces.pop_front()?);
         packet.push(&Part::Piece(snapshot.checkpoint.frame, id, snapshot.piece(id)?.to_vec()));
-        *busy = self.now.session;
+        self.quota.handle_piece(to, now);
+        *busy = now;
         Some(())
     }
 }

@@ -18,6 +18,8 @@ pub struct Whereabouts {
     known: PerSeat<Option<SocketAddr>>,
     /// For each seat, where each witness hears it, and since when it has said so.
     told: PerSeat<BTreeMap<Seat, (SocketAddr, Time)>>,
+    /// The seats whose datagrams the transport also sends to a second address.
+    pub sought: Seats,
 }
 
 impl Whereabouts {

@@ -99,7 +99,7 @@ impl Fetch {
     pub fn asks(
         &mut self,
         servers: Seats,
-        most: usize,
+        most: impl Fn(Seat) -> usize,
         round_trip: impl Fn(Seat) -> Duration,
         now: Time,
     ) -> Vec<(Seat, Vec<PieceId>)> {
@@ -110,7 +110,7 @@ impl Fetch {
         self.unasked.retain(|id| self.missing.contains_key(id));
         let mut asks = Vec::new();
         for &seat in &order {
-            let room = self.windows[seat].min(most).saturating_sub(waiting[seat]);
+            let room = self.windows[seat].min(most(seat)).saturating_sub(waiting[seat]);
             let room = room.min(self.unasked.len());
             let pieces: Vec<_> = self.unasked.drain(..room).collect();
             let patience =
@@ -120,17 +120,18 @@ impl Fetch {
             asks.extend((room > 0).then_some((seat, pieces)));
         }
         // For a few pieces, a second copy costs less than the wait for one that is lost.
-        let idle = order.iter().find(|&&seat| {
+        let idle = order.iter().filter(|&&seat| most(seat) > 0).find(|&&seat| {
             (waiting[seat], self.failures[seat]) == (0, 0) && asks.iter().all(|it| it.0 != seat)
         });
         let is_small = self.levels[0].len() <= 4 * PIECE;
         // Pieces come in order, so those few can follow their hashes at once, and save a round trip.
-        for (_, pieces) in asks.iter_mut().filter(|it| is_small && it.1[0].level == 1) {
-            let count = self.levels[0].len().div_ceil(PIECE).min(most - 1);
+        for (seat, pieces) in asks.iter_mut().filter(|it| is_small && it.1[0].level == 1) {
+            let count = self.levels[0].len().div_ceil(PIECE).min(most(*seat) - 1);
             pieces.extend((0..count as u32).map(|index| PieceId { level: 0, index }));
         }
         if let Some(&seat) = idle.filter(|_| is_small && !asks.is_empty()) {
-            let pieces = asks.iter().flat_map(|(_, pieces)| pieces).copied().take(most).collect();
+            let pieces =
+                asks.iter().flat_map(|(_, pieces)| pieces).copied().take(most(seat)).collect();
             asks.push((seat, pieces));
         }
         asks

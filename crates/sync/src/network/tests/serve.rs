@@ -201,3 +201,25 @@ fn a_peer_that_has_lost_touch_sends_the_start_to_those_that_it_cannot_hear() {
     };
     assert_eq!(["234", "2345"].map(sends_start), [true, false]);
 }
+
+#[test]
+fn pieces_over_a_link_with_a_limit_keep_to_it_both_ways() {
+    let ids = Vec::from_iter((0..2).map(|index| PieceId { level: 0, index }));
+    let in_a_second = |limited: &str| {
+        let (mut rig, mut sent, mut asked) = (Rig::racing(1080), 0, 0);
+        rig.node.limit_snapshots(seats(limited), 92);
+        for _ in 0..60 {
+            rig.pass(FRAME).send(1, Part::Ask(Frame(1080), ids.clone())).report("1", |_| {});
+            sent += rig.line(ROOMY).bulk().len();
+            let room = rig.network().room_for_pieces(seat(1), ms(20));
+            let ask = Part::Ask(Frame(0), vec![ids[0]; room]);
+            let (network, supply) = rig.node.supply();
+            network.poll_transmit(&supply, None, vec![(seat(1), ask)], &mut |_, _| {});
+            asked += room;
+        }
+        (sent, asked)
+    };
+    let ((sent, asked), free) = (in_a_second("1"), in_a_second("2"));
+    assert!((15..=21).contains(&sent) && (19..=22).contains(&asked), "{sent} and {asked}");
+    assert!(free.0 >= 60 && free.1 == 60 * PIECES_IN_FLIGHT, "{free:?}");
+}
