@@ -9,7 +9,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use quick_cache::sync::Cache;
 use skidline_league_client::{Entry, ICE, Report};
-use skidline_sync::{Bytes, PublicKey, Summary};
+use skidline_sync::{Bytes, Phases, PublicKey, Summary};
 
 use crate::League;
 use crate::metrics::Labelled;
@@ -19,6 +19,7 @@ const OTHER: &str = "other";
 /// The most of anything that one report adds, so that no liar weighs much more than a player.
 const MOST: u32 = 10;
 const MOST_LAG_FRAMES: f64 = 60.0;
+const MOST_SECONDS: f64 = 60.0;
 /// How many reports a copy remembers, so as not to count them again.
 const REMEMBERED: usize = 100_000;
 
@@ -37,6 +38,7 @@ pub struct Telemetry {
     stall: Labelled<Histogram, 2>,
     loss: Labelled<Histogram, 2>,
     lag: Labelled<Histogram, 2>,
+    phases: Labelled<Histogram, 3>,
     timings: Labelled<Counter, 2>,
     closed: Labelled<Gauge, 1>,
 }
@@ -60,6 +62,9 @@ impl Telemetry {
         let frames: Labelled<Histogram, 2> = Family::new_with_constructor(|| {
             Histogram::new([2.0, 4.0, 6.0, 8.0, 10.0, 12.0, 16.0, 24.0])
         });
+        let seconds: Labelled<Histogram, 3> = Family::new_with_constructor(|| {
+            Histogram::new([0.01, 0.03, 0.1, 0.2, 0.3, 0.45, 1.0, 2.0, 4.0, 10.0])
+        });
         let count = Family::default;
         Telemetry {
             counted: Arc::new(Cache::new(REMEMBERED)),
@@ -73,6 +78,7 @@ impl Telemetry {
             stall: add(all, "race_stall_ratio", "A player's share of stalled frames", shares()),
             loss: add(all, "race_loss_ratio", "A player's share of lost datagrams", shares()),
             lag: add(all, "race_lag_frames", "A player's mean from press to screen", frames),
+            phases: add(all, "race_phase_seconds", "A player's waits round its race", seconds),
             timings: add(all, "relay_timings", "Entries, by whether a relay answered", count()),
             closed: add(all, "build_closed", "1 while its queue is closed", Family::default()),
         }
@@ -82,12 +88,29 @@ impl Telemetry {
         self.closed.get_or_create(&[("build", build.into())]).set(is_closed.into());
     }
 
+    fn count_phases(&self, labels: &Labels, it: &Phases) {
+        for (phase, ms) in [
+            ("queue", it.queue_ms),
+            ("seating", it.seating_ms),
+            ("linking", it.linking_ms),
+            ("starting", it.starting_ms),
+            ("countdown", it.countdown_ms),
+            ("signing", it.signing_ms),
+            ("saving", it.saving_ms),
+        ] {
+            let (Some(ms), [build, region]) = (ms, labels.clone()) else { continue };
+            let histogram = self.phases.get_or_create(&[build, region, ("phase", phase.into())]);
+            histogram.observe((f64::from(ms) / 1000.0).min(MOST_SECONDS));
+        }
+    }
+
     fn count(&self, labels: &Labels, it: &Summary, rivals: u32) {
         let unended = if it.frames == 0 { "never_began" } else { "unfinished" };
         let ending =
             it.ending.filter(|_| it.frames > 0).map_or(unended.into(), |it| it.to_string());
         let [build, region] = labels.clone();
         self.summaries.get_or_create(&[build, region, ("ending", ending)]).inc();
+        self.count_phases(labels, &it.phases);
         if it.frames == 0 {
             return;
         }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::PemObject;
@@ -11,7 +11,7 @@ use skidline_league_client::{
     self as client, Call, Client, Entry, ICE, Link, Pause, Seeker, Signed, Step, http_client,
     save_link,
 };
-use skidline_net::{DataFolder, JoinError, Launch, SeatTaken, fresh_life};
+use skidline_net::{DataFolder, JoinError, Launch, PHASES, SeatTaken, fresh_life};
 use skidline_sync::{Life, PROTOCOL_VERSION, PublicKey, Setup, Summary};
 use skidline_webrtc::Meeting;
 use tokio::runtime::{Builder, Runtime};
@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use crate::event::Tell;
 use crate::folder::{Folder, Latest};
 use crate::outbox::Outbox;
+use crate::race::Waits;
 use crate::{Error, Event, Options, Race, ice};
 
 /// An entry that can't be withdrawn in this time soon lapses.
@@ -218,13 +219,17 @@ impl Agent {
             ..entry
         };
         self.tell(Event::Waiting);
+        let queued = Instant::now();
+        tracing::info!(target: PHASES, "Queued");
         let Some((signed, life)) = self.seek(entry).await? else {
             self.tell(Event::LeftQueue);
             return Ok(());
         };
+        let waits = Waits { queued, called: Instant::now(), seated: None };
         let call = self.client.open_call(&signed, &self.folder.key.public())?;
+        tracing::info!(target: PHASES, race = call.roster.race(), "Called");
         self.folder.keep(&signed, &call.roster)?;
-        self.call(call, Some(life))
+        self.call(call, Some((life, waits)))
     }
 
     /// Gives the call and the life that it names, unless the player leaves first.
@@ -264,7 +269,8 @@ impl Agent {
     }
 
     /// Does all that may take time before a race, and gives that to the game.
-    fn call(&mut self, call: Call, first_life: Option<Life>) -> Result<(), Error> {
+    fn call(&mut self, call: Call, queued: Option<(Life, Waits)>) -> Result<(), Error> {
+        let (first_life, waits) = queued.unzip();
         let (folder, launch) = (self.folder.of(call.roster.race())?, self.launch.clone());
         let (roster, called_off_at) = self.client.by_own_clock(&call)?;
         let data = DataFolder::new(&folder);
@@ -285,7 +291,8 @@ impl Agent {
         self.last_race = Some(roster.race().into());
         self.outbox.expect(roster.race());
         let called_off_at = first_life.and(Some(called_off_at));
-        let race = Race { call, roster, folder, called_off_at, data, launch, first_life, ice };
+        let race =
+            Race { call, roster, folder, called_off_at, data, launch, first_life, ice, waits };
         let _the_game_may_have_gone = self.line.races.send(race);
         self.calls_told += 1;
         self.tell(Event::Called);

@@ -161,6 +161,7 @@ impl Member {
         if let Some(race) = &self.race {
             let by_turn = race.ice.as_ref().map_or(0, |it| it.1.relayed());
             summary.relayed_links = summary.relayed_links.max(by_turn);
+            race.add_waits(&mut summary.phases);
             self.order(Order::Report { race: race.roster.race().into(), summary });
         }
     }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use skidline_league_client::{Client, Doubted, Error, Paper, Pause, Receipts};
-use skidline_net::{DataFolder, unless_stuck};
+use skidline_net::{DataFolder, PHASES, unless_stuck};
 use skidline_sync::{Bytes, SecretKey};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -238,6 +238,7 @@ impl Courier {
         let saved = paper.save_receipt(&signed);
         if is_lost != Some(false) {
             let (race, paper, state) = (name(race), paper.kind(), receipt.state);
+            tracing::info!(target: PHASES, race, "Confirmed");
             (self.tell)(Event::Confirmed { race, paper, state });
         }
         self.doubted.remove(&its);

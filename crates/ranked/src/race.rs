@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use skidline_league_client::Call;
 use skidline_net::{DataFolder, JoinError, Launch, Player, Seating, Threads, fresh_life};
-use skidline_sync::{Config, Game, Life, Roster, Seat, Setup, SetupError, Status};
+use skidline_sync::{Config, Game, Life, Phases, Roster, Seat, Setup, SetupError, Status};
 use skidline_webrtc::{Endpoint, Mesh};
 
 use crate::ice::Saving;
@@ -26,6 +26,15 @@ pub struct Race {
     /// The roster's, until it is used. Only the process that queued has it.
     pub(crate) first_life: Option<Life>,
     pub(crate) ice: Option<(Endpoint, Saving)>,
+    /// None for a rejoin.
+    pub(crate) waits: Option<Waits>,
+}
+
+/// When a player asked for its race, was called to it, and took its seat.
+pub struct Waits {
+    pub queued: Instant,
+    pub called: Instant,
+    pub seated: Option<Instant>,
 }
 
 impl Race {
@@ -71,6 +80,7 @@ impl Race {
     /// It refuses what [`Call::admit`] does: eager finality.
     pub fn setup(&mut self, config: Config) -> Result<Setup, SetupError> {
         Call::admit(&config)?;
+        self.waits.iter_mut().for_each(|it| it.seated = Some(Instant::now()));
         let life = self.first_life.take().unwrap_or_else(fresh_life);
         Ok(Setup { config, ..Setup::new(self.roster.clone(), self.launch.key().clone(), life) })
     }
@@ -78,6 +88,12 @@ impl Race {
     /// What the race goes over, unless the entry had an address. It knows which links are relayed.
     pub fn endpoint(&self) -> Option<&Endpoint> {
         self.ice.as_ref().map(|it| &it.0)
+    }
+
+    pub(crate) fn add_waits(&self, phases: &mut Phases) {
+        let Some(Waits { queued, called, seated }) = self.waits else { return };
+        phases.queue_ms = Some((called - queued).as_millis() as u32);
+        phases.seating_ms = seated.map(|it| (it - called).as_millis() as u32);
     }
 
     pub(crate) fn is_called_off(&self, status: Status) -> bool {

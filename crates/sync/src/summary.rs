@@ -42,6 +42,29 @@ pub struct Summary {
     pub rejoins: u32,
     /// How often its physics differed from the others'.
     pub desyncs: u32,
+    /// How long the player waited before and after the race.
+    pub phases: Phases,
+}
+
+/// The waits round a race, of those that came to an end. A native `Player` times them, and a league's member the first two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+#[non_exhaustive]
+pub struct Phases {
+    /// From asking for a race to the call.
+    pub queue_ms: Option<u32>,
+    /// From the call to taking the seat.
+    pub seating_ms: Option<u32>,
+    /// From taking the seat until every rival has been heard directly.
+    pub linking_ms: Option<u32>,
+    /// From taking the seat until the start is ruled.
+    pub starting_ms: Option<u32>,
+    /// From that to the first frame.
+    pub countdown_ms: Option<u32>,
+    /// From the last frame to the signed result.
+    pub signing_ms: Option<u32>,
+    /// From that until the disk has it.
+    pub saving_ms: Option<u32>,
 }
 
 /// An [`Ending`] without its particulars.
