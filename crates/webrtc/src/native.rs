@@ -217,9 +217,7 @@ impl Board {
 
     /// The race has accepted a bare datagram from `key`. Only that counts as hearing it, or junk could keep a dead link.
     pub fn handle_accepted(&mut self, now: Time, key: &PublicKey, is_deaf: bool) {
-        if let Some(connection) = self.hear(now, key, !is_deaf) {
-            connection.handle_accepted(now, is_deaf);
-        }
+        self.hear(now, key, !is_deaf).for_each(|it| it.handle_accepted(now, is_deaf));
     }
 
     /// Does what is due, and gives when to call again, which is `latest` at the latest.

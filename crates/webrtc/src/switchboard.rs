@@ -247,7 +247,9 @@ impl<C: Connection> Switchboard<C> {
     /// Only for what a session has encrypted.
     pub fn send_for_race(&mut self, now: Time, to: &PublicKey, datagram: &[u8]) {
         let Some(peer) = self.peers.get_mut(to) else { return };
-        if peer.link.as_mut().is_some_and(|it| !it.connection.send_bare(now, datagram)) {
+        // A bare datagram needs a pair that has answered, and neither DTLS nor SCTP.
+        let mut newest_first = peer.attempt.iter_mut().chain(&mut peer.link);
+        if !newest_first.any(|it| it.connection.send_bare(now, datagram)) {
             peer.send(now, Some(&[&[FOR_THE_RACE], datagram].concat()));
         }
         if self.is_introduced && peer.is_opening() && !peer.is_linked(now) && peer.stopgap.take(now)
@@ -263,10 +265,16 @@ impl<C: Connection> Switchboard<C> {
 
     /// `key` has been heard beside the channel. If it `hears` this end that way too, it needs no keep-alive.
     #[cfg(not(target_arch = "wasm32"))]
-    pub fn hear(&mut self, now: Time, key: &PublicKey, hears: bool) -> Option<&mut C> {
-        let peer = self.peers.get_mut(key)?;
-        (peer.heard, peer.sent) = (now, if hears { now } else { peer.sent });
-        Some(&mut peer.link.as_mut()?.connection)
+    pub fn hear(
+        &mut self,
+        now: Time,
+        key: &PublicKey,
+        hears: bool,
+    ) -> impl Iterator<Item = &mut C> {
+        self.peers.get_mut(key).into_iter().flat_map(move |peer| {
+            (peer.heard, peer.sent) = (now, if hears { now } else { peer.sent });
+            peer.link.iter_mut().chain(&mut peer.attempt).map(|it| &mut it.connection)
+        })
     }
 
     pub fn troubles(&self, now: Time) -> Vec<Trouble> {

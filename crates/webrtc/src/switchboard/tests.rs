@@ -13,6 +13,8 @@ struct End {
     far: Option<usize>,
     is_closed: bool,
     is_broken: bool,
+    /// How many have gone bare, once it has a pair that answers.
+    sent_bare: Option<usize>,
     /// The other end's.
     candidates: Vec<String>,
     messages: VecDeque<Option<Vec<u8>>>,
@@ -54,6 +56,11 @@ impl Connection for Fake {
     fn send(&mut self, datagram: Option<&[u8]>) {
         let far = self.0.borrow()[self.1].far.unwrap();
         self.0.borrow_mut()[far].messages.push_back(datagram.map(Vec::from));
+    }
+
+    fn send_bare(&mut self, _: Time, _: &[u8]) -> bool {
+        let own = &mut self.0.borrow_mut()[self.1];
+        own.sent_bare.as_mut().map(|it| *it += 1).is_some()
     }
 
     fn poll_message(&mut self) -> Option<(Time, Option<Vec<u8>>)> {
@@ -155,6 +162,18 @@ fn two_that_dial_at_once_end_with_one_link_and_keep_it_while_idle() {
     world.run(60_000);
     assert!(world.carries(0, 1) && world.carries(1, 0));
     assert_eq!(world.connections(), (3, 2));
+}
+
+#[test]
+fn a_race_goes_bare_as_soon_as_a_pair_answers_though_no_channel_has_opened() {
+    let (mut world, rival) = (World::of(2), key(1).public());
+    world.boards[0].connect(Time(0), rival, Role::Seat);
+    world.run(10);
+    world.context.0.borrow_mut()[0].sent_bare = Some(0);
+    let now = world.now();
+    world.boards[0].send_for_race(now, &rival, b"race");
+    assert!(!world.boards[0].is_linked(now, &rival));
+    assert_eq!(world.context.0.borrow()[0].sent_bare, Some(1));
 }
 
 /// The introducer passes on a stranger's letters after those of a key that their reader has written to.
