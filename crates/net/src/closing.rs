@@ -9,7 +9,7 @@ use skidline_sync::{Ending, Game};
 
 use crate::Player;
 
-/// A player that has left, and stays on in the background while the rest need it.
+/// A player that has left or finished, and stays on in the background while the rest need it.
 ///
 /// Keep it until the process exits. Dropping it waits for its thread, which takes 80 s at most.
 #[must_use = "dropping it waits until the others can do without this player"]
@@ -24,9 +24,29 @@ impl<G: Game> Player<G> {
     where
         Self: Send + 'static,
     {
+        self.leave();
+        self.stay_in_background()
+    }
+
+    /// For a player that has its result, and only stays for stragglers: 11 s at most. The game may then go on to its next race.
+    ///
+    /// One that has no [ending](Player::ending) yet leaves, as by [`close_in_background`](Player::close_in_background).
+    pub fn linger_in_background(mut self) -> io::Result<Closing>
+    where
+        Self: Send + 'static,
+    {
+        if self.ending().is_none() {
+            self.leave();
+        }
+        self.stay_in_background()
+    }
+
+    fn stay_in_background(mut self) -> io::Result<Closing>
+    where
+        Self: Send + 'static,
+    {
         let abandoned = Arc::new(AtomicBool::new(false));
         let is_abandoned = abandoned.clone();
-        self.leave();
         let stay = move || {
             self.stay_until(|| is_abandoned.load(Relaxed))?;
             Ok(self.ending().cloned())

@@ -31,6 +31,8 @@ pub struct Race<'a> {
     /// When to stop waiting for it to start.
     pub called_off_at: Option<Instant>,
     pub is_traced: bool,
+    /// Whether to return at the result, and stay on for stragglers among the ways' `lingerers`.
+    pub lingers_apart: bool,
 }
 
 /// How a process has come out of a race.
@@ -84,7 +86,15 @@ pub fn run_heat(
         card.protocol(),
         folder.display()
     );
-    let race = Race { card, roster, folder, config: card.config(), called_off_at: None, is_traced };
+    let race = Race {
+        card,
+        roster,
+        folder,
+        config: card.config(),
+        called_off_at: None,
+        is_traced,
+        lingers_apart: false,
+    };
     let is_past = |ways: &_, player: &mut _, screen: &mut _| is_past(ways, locker, player, screen);
     let exit = run_unless(ways, race, launch, life, screen, on_ending, is_past)?;
     if exit.ends_the_race() {
@@ -114,7 +124,7 @@ fn run_unless(
     mut on_ending: OnEnding,
     is_past: impl FnOnce(&Ways, &mut Player<Watched>, &mut Screen) -> Result<bool>,
 ) -> Result<Exit> {
-    let Race { card, roster, folder, config, called_off_at, is_traced } = race;
+    let Race { card, roster, folder, config, called_off_at, is_traced, lingers_apart } = race;
     let (data, key) = (DataFolder::new(folder), launch.key().clone());
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), called_off_at, ..Scene::new(card.game(), seat) };
@@ -159,10 +169,11 @@ fn run_unless(
         return Ok(Exit::MovedOn);
     }
     let (mut warnings, mut is_told) = (Warnings::default(), false);
+    let lingerers = lingers_apart.then_some(&mut ways.lingerers);
     let pressed = match &mut screen.window {
         Some(window) => {
             scene.prompt = "ENTER  race again          ESC  quit".into();
-            window.drive(player, &mut scene)?
+            window.drive(player, &mut scene, lingerers)?
         }
         None => {
             let bot = Bot::new(u64::from_le_bytes(life.0), PRESSES_PER_S);
@@ -176,7 +187,7 @@ fn run_unless(
                 status_told: String::new(),
                 links_told: None,
             };
-            drive(player, &mut scene, &mut driver).map(|()| None)?
+            drive(player, &mut scene, &mut driver, lingerers).map(|()| None)?
         }
     };
     let replaced = Verdict::of_ending(&Ending::NoQuorum(Obstacle::Replaced), &roster, &scene.names);

@@ -102,7 +102,7 @@ impl Screen {
         self.unsent.take()
     }
 
-    /// Shows the lobby for a moment.
+    /// Shows the lobby for a moment. With no window, unparking the thread cuts that short.
     pub fn lobby(&mut self, text: &str, prompt: &str) -> Result<Option<Key>> {
         if self.said != text {
             say!("{text}");
@@ -128,7 +128,7 @@ impl Screen {
                 key.filter(|&it| it == Key::Quit)
             }
             None => {
-                std::thread::sleep(POLL);
+                std::thread::park_timeout(POLL);
                 // With no window and no reader there is nobody to wait for, and no result to lose yet.
                 (self.quit.load(Relaxed) || is_unheard()).then_some(Key::Quit)
             }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use skidline_iroh::iroh::endpoint::Connection;
 use skidline_iroh::{Links, Node, Path};
 use skidline_lobby::{Card, Networks};
-use skidline_net::{Arrival, Transport};
+use skidline_net::{Arrival, Closing, Transport};
 use skidline_party::OverIroh;
 use skidline_sync::{Roster, Seat, Seats, SecretKey, Wake};
 use skidline_webrtc::{Endpoint, Meeting};
@@ -29,6 +29,8 @@ pub struct Ways {
     pub feed: Option<Feed>,
     /// The way to tabs that have missed part of the latest race.
     pub reel: Option<Reel>,
+    /// The seats of races that are over, which stay on for stragglers. Dropping these waits for them.
+    pub lingerers: Vec<Closing>,
 }
 
 /// Both, as one race's transport.

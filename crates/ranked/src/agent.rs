@@ -15,6 +15,7 @@ use skidline_net::{DataFolder, JoinError, Launch, PHASES, SeatTaken, fresh_life}
 use skidline_sync::{Life, PROTOCOL_VERSION, PublicKey, Setup, Summary};
 use skidline_webrtc::Meeting;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::timeout;
 
@@ -45,6 +46,8 @@ pub struct Line {
     pub tell: Tell,
     pub launch: Arc<OnceLock<Launch>>,
     pub is_dropped: Arc<AtomicBool>,
+    /// Told when a race may have left one, so that the outbox looks at once.
+    pub has_paper: Arc<Notify>,
 }
 
 struct Agent {
@@ -85,7 +88,8 @@ fn open_and_serve(options: Options, mut line: Line) -> Result<(), Error> {
     let launch = Launch::begin(folder.key.clone(), &folder.league.0)?;
     line.launch.get_or_init(|| launch.clone());
     let client = Client::new(http, url, folder.league);
-    let outbox = Outbox::open(new_runtime()?, client.courier(new_http()?), &folder);
+    let outbox =
+        Outbox::open(new_runtime()?, client.courier(new_http()?), &folder, line.has_paper.clone());
     let (last_race, calls_told) = Default::default();
     let mut agent =
         Agent { line, options, client, folder, outbox, launch, last_race, calls_told, put_off };
@@ -291,8 +295,18 @@ impl Agent {
         self.last_race = Some(roster.race().into());
         self.outbox.expect(roster.race());
         let called_off_at = first_life.and(Some(called_off_at));
-        let race =
-            Race { call, roster, folder, called_off_at, data, launch, first_life, ice, waits };
+        let race = Race {
+            call,
+            roster,
+            folder,
+            called_off_at,
+            data,
+            launch,
+            first_life,
+            ice,
+            waits,
+            is_reported: false,
+        };
         let _the_game_may_have_gone = self.line.races.send(race);
         self.calls_told += 1;
         self.tell(Event::Called);

@@ -4,10 +4,12 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 
 use skidline_league_client::{Entry, Link};
 use skidline_net::{Launch, Player};
 use skidline_sync::{Ending, Game, Obstacle, PublicKey, SecretKey, Summary};
+use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::agent::{self, Line, Order};
@@ -49,6 +51,8 @@ pub struct Member {
     /// A clone of that, to beat with.
     pulse: Option<Launch>,
     is_dropped: Arc<AtomicBool>,
+    sleeper: Arc<OnceLock<Thread>>,
+    has_paper: Arc<Notify>,
     race: Option<Race>,
     calls_seen: u64,
     is_closed: bool,
@@ -67,11 +71,14 @@ impl Member {
     ) -> io::Result<Member> {
         let ((orders, its_orders), (told, events)) = (unbounded_channel(), unbounded_channel());
         let (called, races) = unbounded_channel();
+        let sleeper = Arc::<OnceLock<Thread>>::default();
+        let to_wake = sleeper.clone();
         let tell: Tell = Arc::new(move |event| {
             listener(&event);
             let _the_game_may_have_gone = told.send(event);
+            to_wake.get().inspect(|it| it.unpark());
         });
-        let (launch, is_dropped) = Default::default();
+        let (launch, is_dropped, has_paper) = Default::default();
         let member = Member {
             orders,
             events,
@@ -80,6 +87,8 @@ impl Member {
             launch,
             pulse: None,
             is_dropped,
+            sleeper,
+            has_paper,
             race: None,
             calls_seen: 0,
             is_closed: false,
@@ -90,6 +99,7 @@ impl Member {
             tell: member.tell.clone(),
             launch: member.launch.clone(),
             is_dropped: member.is_dropped.clone(),
+            has_paper: member.has_paper.clone(),
         };
         let thread = std::thread::Builder::new().name("skidline league".into());
         thread.spawn(|| agent::run(options, line)).map(|_| member)
@@ -107,6 +117,11 @@ impl Member {
         }
         self.is_closed |= matches!(event, Event::Closed);
         Some(event)
+    }
+
+    /// Has `thread` unparked whenever there is news to poll, for a program with no display to wait for. Only the first call counts.
+    pub fn unpark_at_news(&self, thread: Thread) {
+        self.sleeper.get_or_init(|| thread);
     }
 
     /// Whether `Closed` has been polled.
@@ -132,6 +147,8 @@ impl Member {
     /// Queues for one race, through any outage, and [ends](Member::end_race) the last. It does nothing if the player is in the
     /// queue, or has a call that the game has yet to poll. So a game may queue as soon as it has opened, and still rejoin.
     ///
+    /// It may queue as soon as its `Player` has the result, and let that [linger](Player::linger_in_background) meanwhile.
+    ///
     /// It fills in the entry's life, build, protocol and `gave_up`, and its delays to the league's relays.
     /// With no `address`, the race goes over ICE. With one, the game brings [its own transport](Race::seating).
     pub fn queue(&mut self, entry: Entry) {
@@ -156,8 +173,9 @@ impl Member {
         }
     }
 
-    /// Tells the league how that race has gone, for its operator's metrics. It goes with the next request.
+    /// Tells the league how that race has gone, for its operator's metrics. It goes with the next request, and any result goes at once.
     pub fn report(&self, mut summary: Summary) {
+        self.has_paper.notify_one();
         if let Some(race) = &self.race {
             let by_turn = race.ice.as_ref().map_or(0, |it| it.1.relayed());
             summary.relayed_links = summary.relayed_links.max(by_turn);
@@ -166,18 +184,25 @@ impl Member {
         }
     }
 
-    /// Call it after each refresh. It [reports](Member::report) and [ends](Member::end_race) the race once `player` is done or has left, or tells that it is called off.
+    /// Call it after each refresh. It [reports](Member::report) the race at its result, and [ends](Member::end_race) it once `player` is done or has left, or tells that it is called off.
     pub fn follow<G: Game>(&mut self, player: &Player<G>) {
-        let is_its = |race: &&Race| race.roster.race() == player.roster().race();
-        let Some(race) = self.race.as_ref().filter(is_its) else { return };
+        let is_its = |race: &&mut Race| race.roster.race() == player.roster().race();
+        let Some(race) = self.race.as_mut().filter(is_its) else { return };
+        let (is_over, is_called_off) =
+            (player.is_done() || player.has_left(), race.is_called_off(player.view().status));
         if player.ending() == Some(&Ending::NoQuorum(Obstacle::Replaced)) {
             self.race = None;
-            self.order(Order::GiveWay);
-        } else if player.is_done() || player.has_left() {
+            return self.order(Order::GiveWay);
+        }
+        let has_result = player.ending().and_then(Ending::result).is_some();
+        if (has_result || is_over || is_called_off)
+            && !std::mem::replace(&mut race.is_reported, true)
+        {
             self.report(player.summary());
+        }
+        if is_over {
             self.end_race();
-        } else if race.is_called_off(player.view().status) {
-            self.report(player.summary());
+        } else if is_called_off {
             self.end_race();
             (self.tell)(Event::CalledOff);
         }
@@ -188,6 +213,7 @@ impl Member {
     /// If one has had the seat while this game was frozen, the race goes on for that. The member then fails with [`Replaced`](crate::Error::Replaced).
     pub fn end_race(&mut self) {
         if let Some(race) = self.race.take() {
+            self.has_paper.notify_one();
             self.order(Order::End { race: race.roster.race().into() });
         }
     }

@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::iter::repeat;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use skidline_league_client::{Client, Doubted, Error, Paper, Pause, Receipts};
 use skidline_net::{DataFolder, PHASES, unless_stuck};
 use skidline_sync::{Bytes, SecretKey};
 use tokio::runtime::Runtime;
+use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -37,7 +39,12 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn open(runtime: Runtime, client: Client, folder: &Folder) -> Outbox {
+    pub fn open(
+        runtime: Runtime,
+        client: Client,
+        folder: &Folder,
+        has_paper: Arc<Notify>,
+    ) -> Outbox {
         let (races, expected) = unbounded_channel();
         runtime.spawn(relink(client.clone(), folder.key.clone(), folder.races.clone()));
         let courier = Courier {
@@ -53,7 +60,7 @@ impl Outbox {
             confirmed: Receipts::default(),
             doubted: BTreeMap::new(),
         };
-        let task = runtime.spawn(courier.run());
+        let task = runtime.spawn(courier.run(has_paper));
         Outbox { folder: folder.path().into(), races, task, runtime }
     }
 
@@ -105,7 +112,7 @@ struct Courier {
 }
 
 impl Courier {
-    async fn run(mut self) {
+    async fn run(mut self, has_paper: Arc<Notify>) {
         let (mut pause, mut is_told) = (Pause::default(), false);
         let mut renew_at = Instant::now();
         loop {
@@ -126,12 +133,12 @@ impl Courier {
                 renew_at = Instant::now() + RETRY;
             }
             if failure.is_some() {
-                pause.take().await;
+                tokio::select! { () = pause.take() => {}, () = has_paper.notified() => {} }
             } else if is_last_look && self.backlog.is_empty() {
                 return drop(timeout(LAST_TRY, self.linking.join_all()).await);
             } else {
                 (pause, is_told) = (Pause::default(), false);
-                sleep(LOOK_EVERY).await;
+                let _is_due = timeout(LOOK_EVERY, has_paper.notified()).await;
             }
         }
     }

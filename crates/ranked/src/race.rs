@@ -28,6 +28,7 @@ pub struct Race {
     pub(crate) ice: Option<(Endpoint, Saving)>,
     /// None for a rejoin.
     pub(crate) waits: Option<Waits>,
+    pub(crate) is_reported: bool,
 }
 
 /// When a player asked for its race, was called to it, and took its seat.

@@ -4,7 +4,7 @@ use std::io;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use skidline_net::Player;
+use skidline_net::{Closing, Player};
 use skidline_sync::{Ending, FRAMES_PER_SECOND, Status};
 
 use crate::{Live, Scene, Stage, Verdict, Watched};
@@ -50,10 +50,13 @@ impl Metronome {
 }
 
 /// Runs `player` until it has nothing left to do. `scene` ends at [`Stage::Over`].
+///
+/// With `lingerers` it returns at the result, and the player stays on among those.
 pub fn drive(
     mut player: Player<Watched>,
     scene: &mut Scene,
     driver: &mut impl Driver,
+    mut lingerers: Option<&mut Vec<Closing>>,
 ) -> io::Result<()> {
     let (mut live, mut metronome) = (Live::default(), Metronome::new());
     while !player.is_done() {
@@ -76,6 +79,13 @@ pub fn drive(
             return Ok(());
         }
         driver.see(scene)?;
+        if let Some(lingerers) =
+            lingerers.take_if(|_| player.ending().and_then(Ending::result).is_some())
+        {
+            lingerers.retain(|it| !it.is_done());
+            lingerers.push(player.linger_in_background()?);
+            return Ok(());
+        }
     }
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use minifb::{InputCallback, ScaleMode, WindowOptions};
-use skidline_net::Player;
+use skidline_net::{Closing, Player};
 
 use crate::drive::Metronome;
 use crate::paint::{HEIGHT, Painter, WIDTH};
@@ -161,14 +161,19 @@ impl Window {
 
     /// As [`drive`], with the player at the controls. Returns the key that ended the result screen.
     pub fn race(&mut self, player: Player<Watched>, scene: &mut Scene) -> io::Result<Key> {
-        self.drive(player, scene)?.map_or_else(|| self.wait(scene), Ok)
+        self.drive(player, scene, None)?.map_or_else(|| self.wait(scene), Ok)
     }
 
     /// As [`race`](Window::race), but it does not wait for a key that has not been pressed yet.
-    pub fn drive(&mut self, player: Player<Watched>, scene: &mut Scene) -> io::Result<Option<Key>> {
+    pub fn drive(
+        &mut self,
+        player: Player<Watched>,
+        scene: &mut Scene,
+        lingerers: Option<&mut Vec<Closing>>,
+    ) -> io::Result<Option<Key>> {
         let mut person = Person { window: self, key: None, has_chosen: false };
         let _before_the_race = person.changes();
-        drive(player, scene, &mut person)?;
+        drive(player, scene, &mut person, lingerers)?;
         Ok(person.key)
     }
 
