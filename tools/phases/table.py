@@ -11,6 +11,8 @@ ROWS = [
     ("call to seat taken", "Called", "Began"),
     ("call to every rival heard", "Called", "Linked"),
     ("**call to start ruled**", "Called", "Started"),
+    ("of which until the last rival has its call", "Called", "all Called"),
+    ("and from then", "all Called", "Started"),
     ("countdown", "Started", "FirstFrame"),
     ("last frame to result signed", "LastFrame", "Signed"),
     ("signed to saved", "Signed", "Saved"),
@@ -23,7 +25,8 @@ Seat = dict[str, float]
 """When one player came to each point of one race, in milliseconds."""
 
 
-def seats_in(log: str) -> list[Seat]:
+def seats_in(log: str) -> dict[str, Seat]:
+    """By race."""
     races: dict[str, Seat] = {}
     queued: Seat = {}
     for stamp, point, race in LINE.findall(re.sub("\x1b[^m]*m", "", log)):
@@ -37,11 +40,19 @@ def seats_in(log: str) -> list[Seat]:
     seats = list(races.values())
     for seat, following in zip(seats, seats[1:]):
         seat.update({f"next {point}": at for point, at in following.items()})
-    return seats
+    return races
 
 
 def table(folder: Path) -> str:
-    seats = [it for log in folder.glob("player-*.log") for it in seats_in(log.read_text(errors="replace"))]
+    races: dict[str, list[Seat]] = {}
+    for log in folder.glob("player-*.log"):
+        for race, seat in seats_in(log.read_text(errors="replace")).items():
+            races.setdefault(race, []).append(seat)
+    seats = [it for race in races.values() for it in race]
+    for rivals in races.values():
+        last_call = max(it.get("Called", 0) for it in rivals)
+        for it in rivals:
+            it["all Called"] = last_call
     lines = ["| ms | seats | half | 90% | 99% | last |", "|---|--:|--:|--:|--:|--:|"]
     for name, start, end in ROWS:
         if took := sorted(it[end] - it[start] for it in seats if start in it and end in it):

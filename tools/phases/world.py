@@ -37,9 +37,10 @@ class Machine:
 
     def start(self, words: list[str], log: Path, **env: str) -> subprocess.Popen[bytes]:
         own = {name: it for name, it in os.environ.items() if not name.lower().endswith("_proxy")}
+        # Linux shares out the cores by session, and each is to be as a machine of its own.
         with log.open("ab") as out:
             words = ["ip", "netns", "exec", self.space, *words]
-            return subprocess.Popen(words, env=own | env, stdin=subprocess.DEVNULL, stdout=out, stderr=out)
+            return subprocess.Popen(words, env=own | env, stdin=subprocess.DEVNULL, stdout=out, stderr=out, start_new_session=True)
 
     def run(self, *words: str) -> str:
         return subprocess.check_output(["ip", "netns", "exec", self.space, *words], text=True)
@@ -63,7 +64,7 @@ def on_this_machine(regions: list[int], scratch: Path) -> Iterator[World]:
         for it in machines:
             subprocess.check_call(["ip", "netns", "add", it.space])
         # It ends up in the last namespace, and so ends with that.
-        wire = subprocess.Popen([scratch / "wire", *ends], stdout=subprocess.PIPE)
+        wire = subprocess.Popen([scratch / "wire", *ends], stdout=subprocess.PIPE, start_new_session=True)
         if not (wire.stdout and wire.stdout.readline()):
             raise SystemExit("the namespaces can't be joined")
         for it in machines:
