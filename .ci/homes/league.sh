@@ -1,6 +1,6 @@
 # The worlds of .ci/nat for a league that is given nothing but its relays, and so introduces the seats itself.
 
-worlds+=([league_of_eight]=35 [league_down]=40 [league_again]=40 [league_in_c]=50)
+worlds+=([league_alone]=35 [league_both_restart]=30 [league_of_eight]=35 [league_down]=40 [league_again]=40 [league_in_c]=50)
 programs+=(ranked)
 
 # league SECONDS KIND...: with a seat and a home for each kind of router.
@@ -68,7 +68,45 @@ league_down() {
     counted
 }
 
-# Two races by the same processes, each with its own logins. A player crashes in the second.
+# No introducer can be reached. Two hide, one of them with no UDP. One who hid rejoins without the flag, and then one moves to another network.
+league_alone() {
+    league 22 cone cone cone symmetric
+    home 5 cone
+    crash league
+    until_true "the league has ended" has_ended league
+    league_flags+=(--introducer "http://$RELAY_IP:9")
+    start_league
+    watch_the_hider
+    rule 4 meta l4proto udp drop
+    for n in 2 4; do enter $n --relay-only; done
+    all_race
+    inside net nft 'table ip calls { chain in { type filter hook input priority 0; tcp dport 9 counter; }; }'
+    sleep 3
+    inside net nft list table ip calls | grep "packets 0 "
+    crash p2
+    says p1 "p2 dropped out"
+    enter 2
+    says p1 "p2 came back"
+    inside pc3 ip link delete eth
+    inside pc5 ip link set eth netns "$prefix-$world-pc3" name wifi
+    inside pc3 ip -batch - <<<$'link set wifi up\naddress add 192.168.5.2/24 dev wifi\nroute add default via 192.168.5.1'
+    counted
+    has_hidden
+}
+
+# Two crash at once, so that neither knows an address of the other's.
+league_both_restart() {
+    league 18 cone symmetric cone cone cone cone
+    all_race
+    sleep 1
+    for n in 2 3; do crash p$n; done
+    for n in 2 3; do says p1 "p$n dropped out"; done
+    for n in 2 3; do enter $n; done
+    for n in 2 3; do says p$n "Racing: 5 links by WebRTC"; done
+    counted
+}
+
+# Two races by the same processes, on the same addresses. A player crashes in the second.
 league_again() {
     league 12 cone cone symmetric
     all_race --races 2

@@ -5,15 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use rustls_pki_types::CertificateDer;
-use rustls_pki_types::pem::PemObject;
 use skidline_league_client::{
     self as client, Call, Client, Entry, ICE, Link, Pause, Seeker, Signed, Step, http_client,
     save_link,
 };
 use skidline_net::{DataFolder, JoinError, Launch, PHASES, SeatTaken, fresh_life};
 use skidline_sync::{Life, PROTOCOL_VERSION, PublicKey, Setup, Summary};
-use skidline_webrtc::Meeting;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
@@ -21,12 +18,16 @@ use tokio::time::timeout;
 
 use crate::event::Tell;
 use crate::folder::{Folder, Latest};
+use crate::ice::Ice;
 use crate::outbox::Outbox;
 use crate::race::Waits;
 use crate::{Error, Event, Options, Race, ice};
 
 /// An entry that can't be withdrawn in this time soon lapses.
 const LEAVING: Duration = Duration::from_secs(3);
+
+/// A player who has neither raced nor queued for this long gives back its addresses at the relays.
+const IDLE: Duration = Duration::from_secs(60);
 
 pub enum Order {
     Greet,
@@ -60,6 +61,8 @@ struct Agent {
     /// Of this process or an earlier one.
     last_race: Option<String>,
     calls_told: u64,
+    is_racing: bool,
+    ice: Option<Ice>,
     /// What was ordered while it waited for the league.
     put_off: VecDeque<Order>,
 }
@@ -90,11 +93,23 @@ fn open_and_serve(options: Options, mut line: Line) -> Result<(), Error> {
     let client = Client::new(http, url, folder.league);
     let outbox =
         Outbox::open(new_runtime()?, client.courier(new_http()?), &folder, line.has_paper.clone());
-    let (last_race, calls_told) = Default::default();
-    let mut agent =
-        Agent { line, options, client, folder, outbox, launch, last_race, calls_told, put_off };
+    let (last_race, calls_told, is_racing, ice) = Default::default();
+    let mut agent = Agent {
+        line,
+        options,
+        client,
+        folder,
+        outbox,
+        launch,
+        last_race,
+        calls_told,
+        is_racing,
+        ice,
+        put_off,
+    };
     let served = agent.rejoin().and_then(|()| runtime.block_on(agent.serve()));
-    let Agent { line, client, folder, outbox, launch, .. } = agent;
+    let Agent { line, client, folder, outbox, launch, ice, .. } = agent;
+    drop(ice);
     // The league may be down for long, and the launch that has the seat may have to be started again.
     let _folder = served.is_ok().then_some(folder);
     if let Err(error) = served {
@@ -162,7 +177,7 @@ impl Agent {
     async fn serve(&mut self) -> Result<(), Error> {
         loop {
             let order = match self.put_off.pop_front() {
-                None => self.line.orders.recv().await,
+                None => self.next_order().await,
                 order => order,
             };
             let Some(order) = order else { return Ok(()) };
@@ -172,6 +187,14 @@ impl Agent {
                 Ok(()) => {}
             }
         }
+    }
+
+    async fn next_order(&mut self) -> Option<Order> {
+        if let Ok(order) = timeout(IDLE, self.line.orders.recv()).await {
+            return order;
+        }
+        self.ice.take_if(|_| !self.is_racing);
+        self.line.orders.recv().await
     }
 
     async fn obey(&mut self, order: Order) -> Result<(), Error> {
@@ -190,7 +213,8 @@ impl Agent {
         Ok(())
     }
 
-    fn end(&self, race: &str) -> Result<(), Error> {
+    fn end(&mut self, race: &str) -> Result<(), Error> {
+        self.is_racing = false;
         // A launch that has all of the seat's links leaves this one nobody to hear from that it is replaced.
         let was_passed_over = self.launch.take_was_passed_over() || self.launch.is_passed_over();
         if was_passed_over && self.folder.has_result(race) != Some(true) {
@@ -222,9 +246,14 @@ impl Agent {
             only_via: entry.address.is_empty().then(|| ICE.into()).or(entry.only_via),
             ..entry
         };
+        self.ice
+            .take_if(|it| it.is_hidden != self.options.hide_address || !entry.address.is_empty());
+        if entry.address.is_empty() && self.ice.is_none() {
+            self.ice =
+                Some(Ice::open(self.launch.key(), &self.options, self.options.hide_address)?);
+        }
         self.tell(Event::Waiting);
         let queued = Instant::now();
-        tracing::info!(target: PHASES, "Queued");
         let Some((signed, life)) = self.seek(entry).await? else {
             self.tell(Event::LeftQueue);
             return Ok(());
@@ -232,21 +261,32 @@ impl Agent {
         let waits = Waits { queued, called: Instant::now(), seated: None };
         let call = self.client.open_call(&signed, &self.folder.key.public())?;
         tracing::info!(target: PHASES, race = call.roster.race(), "Called");
-        self.folder.keep(&signed, &call.roster)?;
-        self.call(call, Some((life, waits)))
+        self.call(call, Some((signed, life, waits)))
     }
 
     /// Gives the call and the life that it names, unless the player leaves first.
-    async fn seek(&mut self, entry: Entry) -> Result<Option<(Signed, Life)>, client::Error> {
+    async fn seek(&mut self, entry: Entry) -> Result<Option<(Signed, Life)>, Error> {
         let (Line { orders, tell, .. }, key) = (&mut self.line, &self.folder.key);
         let mut seeker = Seeker::new(&self.client, key, entry);
+        let ice = &mut self.ice;
         let ask = async {
-            let mut was_held_up = false;
+            let (mut was_held_up, mut is_first) = (false, true);
             loop {
-                let holdup = match seeker.step().await {
+                let step = async {
+                    if let Some(ice) = ice {
+                        give_address(&mut seeker, ice, tell).await?;
+                    }
+                    if std::mem::take(&mut is_first) {
+                        tracing::info!(target: PHASES, "Queued");
+                    }
+                    seeker.step().await
+                };
+                let holdup = match step.await {
                     Ok(Step::Called(call, life)) => return Ok((call, life)),
                     Ok(Step::Waiting) => None,
-                    Err(error) if !error.is("barred") => return Err(error),
+                    Err(error) if !error.is("barred") && !error.is_passing() => {
+                        return Err(error.into());
+                    }
                     Ok(Step::HeldUp(error)) | Err(error) => Some(error),
                 };
                 if std::mem::replace(&mut was_held_up, holdup.is_some()) || was_held_up {
@@ -272,25 +312,31 @@ impl Agent {
         Ok(None)
     }
 
-    /// Does all that may take time before a race, and gives that to the game.
-    fn call(&mut self, call: Call, queued: Option<(Life, Waits)>) -> Result<(), Error> {
-        let (first_life, waits) = queued.unzip();
+    /// Does all that may take time before a race, and gives that to the game. A call that is `fresh` is not on the disk yet.
+    fn call(&mut self, call: Call, fresh: Option<(Signed, Life, Waits)>) -> Result<(), Error> {
         let (folder, launch) = (self.folder.of(call.roster.race())?, self.launch.clone());
         let (roster, called_off_at) = self.client.by_own_clock(&call)?;
         let data = DataFolder::new(&folder);
         let data = if self.options.trace { data.with_trace() } else { data };
-        let is_over_ice = ice::is_over_ice(&call, &launch.key().public());
-        if is_over_ice && first_life.is_none() {
-            // A leaver has let go of the key, and this endpoint would take its place at the introducer.
+        let own = ice::own_whereabouts(&call, &launch.key().public());
+        if let Some(own) = own.as_ref().filter(|_| fresh.is_none()) {
+            // A leaver has let go of the key, and this endpoint would take its links.
             let setup = Setup::new(roster.clone(), launch.key().clone(), fresh_life());
             match launch.seat(setup, data.clone()) {
                 Ok(seating) if seating.saved().is_some() => self.folder.close(roster.race()),
                 Err(JoinError::SeatTaken(taken)) => return Err(taken.into()),
                 Ok(_) | Err(_) => {}
             }
+            // Who hid from these rivals stays hidden, however it was launched this time.
+            let is_hidden = self.options.hide_address || own.is_hidden();
+            self.ice = Some(Ice::open(launch.key(), &self.options, is_hidden)?);
         }
-        let open = || ice::open(launch.key(), self.meeting(), &call, &folder);
-        let ice = is_over_ice.then(open).transpose()?;
+        // The links open while the disk works.
+        let link = |it: &mut Ice| it.link(&call, &self.options.url, &folder, fresh.is_none());
+        let links = self.ice.as_mut().filter(|_| own.is_some()).map(link).transpose()?;
+        fresh.iter().try_for_each(|it| self.folder.keep(&it.0, &call.roster))?;
+        let (first_life, waits) = fresh.map(|it| (it.1, it.2)).unzip();
+        self.is_racing = true;
         let _that_was_before_this_race = launch.take_was_passed_over();
         self.last_race = Some(roster.race().into());
         self.outbox.expect(roster.race());
@@ -303,7 +349,7 @@ impl Agent {
             data,
             launch,
             first_life,
-            ice,
+            links,
             waits,
             is_reported: false,
         };
@@ -311,14 +357,6 @@ impl Agent {
         self.calls_told += 1;
         self.tell(Event::Called);
         Ok(())
-    }
-
-    /// What all its races over ICE have in common.
-    fn meeting(&self) -> Meeting {
-        let Options { url, certificate, hide_address, .. } = &self.options;
-        let root = certificate.as_deref().and_then(|it| CertificateDer::from_pem_slice(it).ok());
-        let certificate = root.map(|it| it.to_vec());
-        Meeting { hide_address: *hide_address, certificate, ..Meeting::new(url, "") }
     }
 
     fn offer(&self, race: String, link: Link) -> std::io::Result<()> {
@@ -340,6 +378,19 @@ impl Agent {
         });
         Ok(())
     }
+}
+
+/// Takes the relays that the league has for this player, and puts its addresses in the entry.
+async fn give_address(
+    seeker: &mut Seeker,
+    ice: &mut Ice,
+    tell: &Tell,
+) -> Result<(), client::Error> {
+    if let Err(error) = ice.set_relays(seeker.relays(&ice.unusable()).await?) {
+        tell(Event::Warning(error.to_string()));
+    }
+    seeker.set_address(ice.whereabouts().await.to_string());
+    Ok(())
 }
 
 /// Any other order is put off until after the work.

@@ -1,80 +1,159 @@
-//! A league that has relays of its own races over ICE, through those that each call names.
+//! A league that has relays of its own races over ICE. A player keeps one endpoint, and gives its addresses with each entry.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use skidline_league_client::{Call, Relay};
+use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
+use skidline_league_client::{Call, Entrant, Relay};
 use skidline_net::{unless_stuck, write_durably};
 use skidline_sync::{PublicKey, SecretKey};
-use skidline_webrtc::{Doorsteps, Endpoint, IceServer, Meeting};
+use skidline_webrtc::{Endpoint, IceServer, Meeting, Rendezvous, Whereabouts};
 
-/// In a race's folder: how a restart finds its rivals while the introducer is down.
-const DOORSTEPS: &str = "doorsteps.json";
-/// How often they are looked at, and how long the disk may take to give them.
+use crate::Options;
+
+/// In a race's folder: how a restart finds its rivals.
+const TRAIL: &str = "whereabouts.json";
+/// How often that is looked at, and how long the disk may take to give it.
 const MOMENT: Duration = Duration::from_millis(500);
+/// How long a new endpoint's entry waits for an address at a relay, which over TLS takes more than a second.
+const GATHERING: Duration = Duration::from_secs(2);
 
-/// A race's doorsteps are saved, and its links looked at, until this is dropped.
-pub struct Saving {
+/// A player's end of all its races.
+pub struct Ice {
+    pub endpoint: Endpoint,
+    pub is_hidden: bool,
+    relays: Vec<Relay>,
+    /// When it was first given any.
+    gathering_since: Option<Instant>,
+}
+
+/// A race's links are kept, looked at and saved until this is dropped.
+pub struct Links {
+    pub endpoint: Endpoint,
     _alive: mpsc::Sender<()>,
     relayed: Arc<AtomicU32>,
 }
 
-impl Saving {
+/// What has changed since the call, or was never in it.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Trail {
+    /// This player's. Its rivals' relays let in whatever comes from those.
+    relays: Vec<Relay>,
+    rivals: BTreeMap<PublicKey, Whereabouts>,
+}
+
+/// What this player queued with, if that was for ICE. What a rival has written decides nothing.
+pub fn own_whereabouts(call: &Call, me: &PublicKey) -> Option<Whereabouts> {
+    call.entrants.get(call.roster.seat_of(me)?.index())?.address.parse().ok()
+}
+
+impl Ice {
+    /// All of its servers are the league's choice, and none a rival's. So one who hides can trust them.
+    pub fn open(key: &SecretKey, options: &Options, is_hidden: bool) -> io::Result<Ice> {
+        let root =
+            options.certificate.as_deref().and_then(|it| CertificateDer::from_pem_slice(it).ok());
+        let certificate = root.map(|it| it.to_vec());
+        let meeting = Meeting { hide_address: is_hidden, certificate, ..Meeting::default() };
+        let endpoint = Endpoint::open(key.clone(), &meeting)?;
+        Ok(Ice { endpoint, is_hidden, relays: Vec::new(), gathering_since: None })
+    }
+
+    pub fn set_relays(&mut self, relays: Vec<Relay>) -> io::Result<()> {
+        if relays != self.relays {
+            let server = |Relay { url, username, password }| IceServer { url, username, password };
+            self.endpoint.set_ice_servers(relays.iter().cloned().map(server).collect())?;
+            self.gathering_since.get_or_insert_with(Instant::now);
+            self.relays = relays;
+        }
+        Ok(())
+    }
+
+    /// The addresses of the relays that it does without.
+    pub fn unusable(&self) -> Vec<String> {
+        self.endpoint.unusable_servers().into_iter().map(|it| it.url).collect()
+    }
+
+    /// For an entry. Any address that comes later reaches the rivals in the race.
+    pub async fn whereabouts(&self) -> Whereabouts {
+        loop {
+            let whereabouts = self.endpoint.whereabouts();
+            if whereabouts.has_a_relay()
+                || self.gathering_since.is_none_or(|it| it.elapsed() > GATHERING)
+            {
+                return whereabouts;
+            }
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+
+    /// Begins to link with the rivals of `call`. A tab has no whereabouts, and is met at the introducer.
+    pub fn link(
+        &mut self,
+        call: &Call,
+        league: &str,
+        folder: &Path,
+        is_rejoin: bool,
+    ) -> io::Result<Links> {
+        let path = folder.join(TRAIL);
+        let its = path.clone();
+        let read =
+            || unless_stuck(MOMENT, || Ok(serde_json::from_slice(&std::fs::read(its)?)?)).ok();
+        let saved: Trail = is_rejoin.then(read).flatten().unwrap_or_default();
+        if self.relays.is_empty() {
+            self.set_relays(if saved.relays.is_empty() {
+                call.relays.clone()
+            } else {
+                saved.relays
+            })?;
+        }
+        let keys = Vec::from_iter(call.roster.seats().iter().filter_map(|it| call.roster.key(it)));
+        let latest = |(key, entrant): (&PublicKey, &Entrant)| {
+            let called = entrant.address.parse().ok()?;
+            Some((*key, saved.rivals.get(key).cloned().unwrap_or(called)))
+        };
+        let rivals = keys.iter().zip(&call.entrants).filter_map(latest).collect();
+        let introducer = call.introducer.as_deref().unwrap_or(league);
+        let rendezvous = self.endpoint.expect(&call.roster, &rivals, introducer);
+        self.keep(rendezvous, keys, path)
+    }
+
+    fn keep(
+        &self,
+        rendezvous: Rendezvous,
+        keys: Vec<PublicKey>,
+        path: PathBuf,
+    ) -> io::Result<Links> {
+        let ((_alive, dropped), relayed) = (mpsc::channel(), Arc::<AtomicU32>::default());
+        let links = Links { endpoint: self.endpoint.clone(), _alive, relayed: relayed.clone() };
+        let (endpoint, relays) = (self.endpoint.clone(), self.relays.clone());
+        let look = move || {
+            let mut saved = Trail::default();
+            while dropped.recv_timeout(MOMENT) == Err(RecvTimeoutError::Timeout) {
+                let paths = keys.iter().filter_map(|it| endpoint.path(it));
+                let by_relay = paths.filter(|&it| it == skidline_webrtc::Path::Relayed);
+                relayed.fetch_max(by_relay.count() as u32, Relaxed);
+                let known = Trail { relays: relays.clone(), rivals: rendezvous.rivals() };
+                if known != saved
+                    && serde_json::to_vec(&known).is_ok_and(|it| write_durably(&path, &it).is_ok())
+                {
+                    saved = known;
+                }
+            }
+        };
+        std::thread::Builder::new().name("skidline links".into()).spawn(look).map(|_| links)
+    }
+}
+
+impl Links {
     /// The most links that have gone through a TURN relay at once.
     pub fn relayed(&self) -> u32 {
         self.relayed.load(Relaxed)
     }
-}
-
-/// One who queues for ICE gives no address, and meets only its like. What a rival has written decides nothing.
-pub fn is_over_ice(call: &Call, me: &PublicKey) -> bool {
-    let own = call.roster.seat_of(me).and_then(|seat| call.entrants.get(seat.index()));
-    own.is_some_and(|it| it.address.is_empty())
-}
-
-/// All of it is the league's choice, and none a rival's. So one who hides can trust it.
-pub fn open(
-    key: &SecretKey,
-    at_the_league: Meeting,
-    call: &Call,
-    folder: &Path,
-) -> io::Result<(Endpoint, Saving)> {
-    let path = folder.join(DOORSTEPS);
-    let saved = unless_stuck(MOMENT, || Ok(serde_json::from_slice(&std::fs::read(path)?)?));
-    let server = |Relay { url, username, password }| IceServer { url, username, password };
-    let meeting = Meeting {
-        doorsteps: saved.unwrap_or_default(),
-        introducer: call.introducer.clone().unwrap_or(at_the_league.introducer),
-        room: call.roster.race().into(),
-        ice_servers: call.relays.iter().cloned().map(server).collect(),
-        ..at_the_league
-    };
-    let endpoint = Endpoint::open(key.clone(), &meeting)?;
-    let keys = call.roster.seats().iter().filter_map(|it| call.roster.key(it)).collect();
-    Ok((endpoint.clone(), keep_saving(endpoint, keys, folder.join(DOORSTEPS))))
-}
-
-fn keep_saving(endpoint: Endpoint, keys: Vec<PublicKey>, path: PathBuf) -> Saving {
-    let (alive, dropped) = mpsc::channel();
-    let relayed = Arc::<AtomicU32>::default();
-    let saving = Saving { _alive: alive, relayed: relayed.clone() };
-    std::thread::spawn(move || {
-        let mut saved = Doorsteps::new();
-        while dropped.recv_timeout(MOMENT) == Err(RecvTimeoutError::Timeout) {
-            let paths = keys.iter().filter_map(|it| endpoint.path(it));
-            let by_relay = paths.filter(|&it| it == skidline_webrtc::Path::Relayed);
-            relayed.fetch_max(by_relay.count() as u32, Relaxed);
-            let known = endpoint.doorsteps();
-            if known != saved
-                && serde_json::to_vec(&known).is_ok_and(|it| write_durably(&path, &it).is_ok())
-            {
-                saved = known;
-            }
-        }
-    });
-    saving
 }

@@ -149,7 +149,7 @@ impl Member {
     ///
     /// It may queue as soon as its `Player` has the result, and let that [linger](Player::linger_in_background) meanwhile.
     ///
-    /// It fills in the entry's life, build, protocol and `gave_up`, and its delays to the league's relays.
+    /// It fills in the entry's life, build, protocol and `gave_up`, its delays to the league's relays, and its addresses.
     /// With no `address`, the race goes over ICE. With one, the game brings [its own transport](Race::seating).
     pub fn queue(&mut self, entry: Entry) {
         self.end_race();
@@ -177,7 +177,7 @@ impl Member {
     pub fn report(&self, mut summary: Summary) {
         self.has_paper.notify_one();
         if let Some(race) = &self.race {
-            let by_turn = race.ice.as_ref().map_or(0, |it| it.1.relayed());
+            let by_turn = race.links.as_ref().map_or(0, |it| it.relayed());
             summary.relayed_links = summary.relayed_links.max(by_turn);
             race.add_waits(&mut summary.phases);
             self.order(Order::Report { race: race.roster.race().into(), summary });

@@ -9,7 +9,7 @@ use skidline_net::{DataFolder, JoinError, Launch, Player, Seating, Threads, fres
 use skidline_sync::{Config, Game, Life, Phases, Roster, Seat, Setup, SetupError, Status};
 use skidline_webrtc::{Endpoint, Mesh};
 
-use crate::ice::Saving;
+use crate::ice::Links;
 
 /// A race that the league has called this player to, or that an earlier process was in when it crashed.
 pub struct Race {
@@ -25,7 +25,7 @@ pub struct Race {
     pub(crate) launch: Launch,
     /// The roster's, until it is used. Only the process that queued has it.
     pub(crate) first_life: Option<Life>,
-    pub(crate) ice: Option<(Endpoint, Saving)>,
+    pub(crate) links: Option<Links>,
     /// None for a rejoin.
     pub(crate) waits: Option<Waits>,
     pub(crate) is_reported: bool,
@@ -86,9 +86,9 @@ impl Race {
         Ok(Setup { config, ..Setup::new(self.roster.clone(), self.launch.key().clone(), life) })
     }
 
-    /// What the race goes over, unless the entry had an address. It knows which links are relayed.
+    /// What the race goes over, unless the entry had an address. It knows which links are relayed, and serves the next race too.
     pub fn endpoint(&self) -> Option<&Endpoint> {
-        self.ice.as_ref().map(|it| &it.0)
+        self.links.as_ref().map(|it| &it.endpoint)
     }
 
     pub(crate) fn add_waits(&self, phases: &mut Phases) {

@@ -19,8 +19,9 @@ use web_sys::{BinaryType, Event, MessageEvent, WebSocket};
 
 use crate::ice::host_and_port;
 use crate::letter::LONGEST_MESSAGE;
+use crate::meeting::socket_url;
 use crate::servers::refusal;
-use crate::switchboard::{DIAL_TIMEOUT, Switchboard};
+use crate::switchboard::{DIAL_TIMEOUT, Switchboard, WAIT_FOR_ROOM};
 use crate::{IceServer, Meeting};
 pub use clock::{now, refresh_time};
 use connection::{Context, Rtc};
@@ -63,6 +64,7 @@ impl Station {
         if !Reflect::has(&window(), &"RTCPeerConnection".into()).unwrap_or(false) {
             return Err(io::Error::other("this browser has no WebRTC, or it is switched off"));
         }
+        let url = socket_url(&meeting.introducer, &meeting.room);
         let shared = Rc::new_cyclic(|shared: &Weak<Shared>| {
             let call = |method: fn(&Rc<Shared>)| {
                 let shared = shared.clone();
@@ -75,9 +77,9 @@ impl Station {
             };
             Shared {
                 board: RefCell::new(Board::new(context, key, meeting)),
-                url: meeting.socket_url(),
+                url: url.clone(),
                 socket: RefCell::default(),
-                scout: Scout::new(&meeting.socket_url()),
+                scout: Scout::new(&url),
                 redial: Alarm::new(call(Shared::dial_again)),
                 alarm: Alarm::new(call(Shared::nap)),
                 bell: RefCell::default(),
@@ -125,7 +127,11 @@ impl Shared {
             }
             board.tick(now())
         });
-        let bell = self.bell.borrow().clone().filter(|_| self.board.borrow().has_datagram(true));
+        let bell = self
+            .bell
+            .borrow()
+            .clone()
+            .filter(|_| self.board.borrow().has_datagram_from(true, |_| true));
         bell.inspect(|ring| ring());
     }
 
@@ -174,7 +180,11 @@ impl Shared {
     fn lose(self: &Rc<Self>, _: Event) {
         self.act(Board::handle_introducer_lost);
         self.scout.iter().for_each(Scout::handle_loss);
-        self.redial.set(REDIAL);
+        self.redial.set(if self.board.borrow().is_introducer_full {
+            WAIT_FOR_ROOM
+        } else {
+            REDIAL
+        });
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use skidline_sync::{PublicKey, Roster, Seat, Seats, SecretKey};
+use skidline_sync::{PublicKey, Roster, Seats, SecretKey};
 
 use crate::letter::Body;
 use crate::platform::Station;
@@ -46,7 +46,7 @@ impl Endpoint {
         self.0.peek(|board| board.key())
     }
 
-    /// Whether the introducer is there. Without it no mail goes, and new links are made only by [doorsteps](Self::doorsteps).
+    /// Whether the introducer is there. Without it no mail goes, and no link is dialled.
     pub fn is_introduced(&self) -> bool {
         self.0.peek(|board| board.servers().is_some())
     }
@@ -64,13 +64,7 @@ impl Endpoint {
     /// The way to `key`, while it [is linked](Self::is_linked).
     #[cfg(not(target_arch = "wasm32"))]
     pub fn path(&self, key: &PublicKey) -> Option<crate::Path> {
-        self.0.peek(|board| board.link(now(), key)?.path())
-    }
-
-    /// Save these whenever they change. A process that opens with them, and with the race's relays as its own
-    /// [servers](Meeting::ice_servers), gets back to the native seats even while the introducer is down.
-    pub fn doorsteps(&self) -> crate::Doorsteps {
-        self.0.peek(|board| board.courier.doorsteps.clone())
+        self.0.peek(|board| board.path(now(), key))
     }
 
     /// While the introducer is there, a number that changes whenever it is lost, however briefly. Mail may be lost with it.
@@ -146,12 +140,14 @@ impl Claim {
         Claim { endpoint: endpoint.clone(), roster: roster.clone(), seats }
     }
 
-    pub fn send(&self, to: Seat, datagram: &[u8]) {
+    #[cfg(target_arch = "wasm32")]
+    pub fn send(&self, to: skidline_sync::Seat, datagram: &[u8]) {
         if let Some(key) = self.roster.key(to) {
             self.endpoint.0.act(|board| board.send_for_race(now(), &key, datagram));
         }
     }
 
+    #[cfg(target_arch = "wasm32")]
     pub fn receive(&self) -> Option<Datagram> {
         self.endpoint.0.peek(|board| board.poll_datagram(true))
     }

@@ -28,6 +28,8 @@ pub enum Down {
     Gone(PublicKey),
     /// The challenge's servers again, with new logins.
     Servers(Vec<IceServer>),
+    /// In place of a challenge. It then hangs up.
+    Full,
 }
 
 /// To the introducer.
@@ -57,6 +59,8 @@ pub enum Body {
     Mail(Vec<u8>),
     /// A race's, which is encrypted, while a lost link is being made again.
     Datagram(Vec<u8>),
+    /// A native seat's, as text, to a rival whom none of its checks reaches.
+    Whereabouts(String),
 }
 
 /// One end of a connection, with all the candidates that it has so far. It may be repeated.
@@ -76,7 +80,7 @@ impl Letter {
     /// Whether its sender says that it wants a link with its reader.
     #[cfg(all(feature = "introducer", not(target_arch = "wasm32")))]
     pub fn is_for_a_link(&self) -> bool {
-        matches!(self.body, Body::Offer(_) | Body::Answer(_))
+        matches!(self.body, Body::Offer(_) | Body::Answer(_) | Body::Whereabouts(_))
     }
 
     /// What it says, if its sender wrote that to `me` in this room.

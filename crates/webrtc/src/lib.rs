@@ -25,6 +25,8 @@ mod servers;
 mod switchboard;
 #[cfg(feature = "endpoint")]
 mod trouble;
+#[cfg(all(feature = "endpoint", not(target_arch = "wasm32")))]
+mod whereabouts;
 
 #[cfg(all(feature = "endpoint", target_arch = "wasm32"))]
 use browser as platform;
@@ -38,15 +40,18 @@ pub use ice::{BadIceServer, IceServer, UnusableServer};
 pub use introducer::Introducer;
 #[cfg(all(feature = "internals", not(target_arch = "wasm32")))]
 pub use native::internals;
-#[cfg(all(feature = "endpoint", not(target_arch = "wasm32")))]
-pub use native::{Mesh, Source};
 #[cfg(feature = "endpoint")]
 pub use {
     endpoint::Endpoint,
-    meeting::{Doorsteps, Meeting},
+    meeting::Meeting,
     platform::now,
     switchboard::{Datagram, Mail},
     trouble::{NoPath, Path, Trouble},
+};
+#[cfg(all(feature = "endpoint", not(target_arch = "wasm32")))]
+pub use {
+    native::{Mesh, Rendezvous, Source},
+    whereabouts::{BadWhereabouts, Whereabouts},
 };
 
 /// Bytes from the system's secure source, or the browser's: for a key's seed, or a life.

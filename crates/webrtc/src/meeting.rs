@@ -1,16 +1,12 @@
 //! Where peers meet.
 
-use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
-
-use skidline_sync::PublicKey;
+use std::net::IpAddr;
 
 use crate::IceServer;
 
-/// Each seat's addresses at its relays, where a native one takes letters while the introducer is down.
-pub type Doorsteps = BTreeMap<PublicKey, Vec<SocketAddr>>;
-
 /// Where an [`Endpoint`](crate::Endpoint) looks for its peers.
+///
+/// Natively, one with no introducer and no room is for a matchmaker that passes on each seat's `Whereabouts`.
 #[derive(Clone, Debug, Default)]
 pub struct Meeting {
     /// The introducer's address, such as `https://races.example`.
@@ -28,8 +24,6 @@ pub struct Meeting {
     pub hide_address: bool,
     /// A certificate to trust beside the web's usual roots, in DER form, for an introducer or a relay that takes TLS. A browser ignores it.
     pub certificate: Option<Vec<u8>>,
-    /// What [`Endpoint::doorsteps`](crate::Endpoint::doorsteps) gave an earlier process of this seat.
-    pub doorsteps: Doorsteps,
 }
 
 impl Meeting {
@@ -38,8 +32,11 @@ impl Meeting {
         Meeting { introducer: introducer.into(), room: room.into(), ..Meeting::default() }
     }
 
-    pub(crate) fn socket_url(&self) -> String {
-        let base = self.introducer.trim_end_matches('/').replacen("http", "ws", 1);
-        format!("{base}/meet/{}", self.room)
+    pub(crate) fn is_by_whereabouts(&self) -> bool {
+        self.introducer.is_empty() && self.room.is_empty()
     }
+}
+
+pub fn socket_url(introducer: &str, room: &str) -> String {
+    format!("{}/meet/{room}", introducer.trim_end_matches('/').replacen("http", "ws", 1))
 }

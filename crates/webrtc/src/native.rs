@@ -3,7 +3,9 @@
 //! That thread also reads the sockets, but for the times that it has lent them to a [`Mesh`].
 
 mod bare;
+mod board;
 mod bundler;
+mod check;
 mod clock;
 mod connection;
 mod demand;
@@ -11,21 +13,22 @@ mod gauge;
 mod guard;
 mod mesh;
 mod paths;
+mod races;
 mod relay;
+mod rendezvous;
 mod server;
 mod sockets;
 mod tunnel;
 mod turn;
+mod wire;
 
 use std::io;
-use std::net::SocketAddr;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use futures_util::{SinkExt, StreamExt};
 use rustls::ClientConfig;
-use skidline_sync::{PublicKey, SecretKey, Time};
+use skidline_sync::{SecretKey, Time};
 use tokio::net::{UdpSocket, lookup_host};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
@@ -36,9 +39,12 @@ use tokio_tungstenite::{Connector, connect_async_tls_with_config};
 use crate::Meeting;
 use crate::ice::host_and_port;
 use crate::letter::LONGEST_MESSAGE;
-use crate::switchboard::{DIAL_TIMEOUT, Switchboard, doorsteps};
-use connection::Str0m;
+use crate::meeting::socket_url;
+use crate::switchboard::{DIAL_TIMEOUT, WAIT_FOR_ROOM};
+pub use board::Board;
 pub use mesh::{Mesh, Source};
+use races::{RaceId, Venue};
+pub use rendezvous::Rendezvous;
 use server::Socket;
 pub use skidline_net::now;
 use sockets::Sockets;
@@ -55,9 +61,6 @@ const LOOK_UP: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(500);
 /// The introducer pings three times in this.
 const INTRODUCERS_SILENCE: Duration = Duration::from_secs(45);
-
-/// All of an endpoint but its thread.
-pub type Board = Switchboard<Str0m>;
 
 /// An endpoint's insides, for the fuzzer. They are not stable.
 #[cfg(feature = "internals")]
@@ -95,6 +98,9 @@ struct Shared {
     arrived: Condvar,
     /// Also told when a seat's datagram has come.
     bell: Mutex<Option<Box<dyn Fn() + Send>>>,
+    /// The room to be in. Unless the endpoint `has_own_venue`, it is that of a race which needs one just now.
+    venue: watch::Sender<Option<Venue>>,
+    has_own_venue: bool,
     posted: Notify,
     outbox: Mutex<Vec<Vec<u8>>>,
     /// Until when a mesh would read the sockets, and whether it does.
@@ -113,10 +119,15 @@ impl Station {
         if meeting.hide_address {
             sockets.hide();
         }
+        let Meeting { introducer, room, .. } = meeting;
+        let venue = Venue { url: socket_url(introducer, room), room: room.clone() };
+        let has_own_venue = !meeting.is_by_whereabouts();
         let shared = Arc::new(Shared {
-            board: Mutex::new(Switchboard::new(sockets, key, meeting)),
+            board: Mutex::new(Board::new(sockets, key, meeting)),
             arrived: Condvar::new(),
             bell: Mutex::default(),
+            venue: watch::Sender::new(has_own_venue.then_some(venue)),
+            has_own_venue,
             posted: Notify::new(),
             outbox: Mutex::default(),
             lease: Mutex::default(),
@@ -127,7 +138,7 @@ impl Station {
         });
         runtime.spawn(find_servers(shared.clone()));
         runtime.spawn(keep_time(shared.clone()));
-        runtime.spawn(stay_introduced(shared.clone(), meeting.socket_url()));
+        runtime.spawn(stay_introduced(shared.clone()));
         let (alive, dropped) = oneshot::channel();
         std::thread::Builder::new()
             .name("webrtc".into())
@@ -154,11 +165,7 @@ impl Shared {
     fn act<T>(&self, change: impl FnOnce(&mut Board) -> T) -> T {
         let mut board = lock(&self.board);
         let outcome = change(&mut board);
-        let (sockets, connections) = board.connections();
-        connections.flat_map(Str0m::poll_transmits).for_each(|it| sockets.send(&it));
-        for (doorstep, letter) in std::mem::take(&mut board.courier.outbox) {
-            board.context.send_within_a_relay(doorstep, &letter);
-        }
+        board.transmit();
         let letters = board.poll_outbox();
         if !letters.is_empty() {
             lock(&self.outbox).extend(letters);
@@ -173,69 +180,16 @@ impl Shared {
         *self.is_lent.borrow()
     }
 
+    fn lose_introducer(&self) {
+        self.act(|board| board.handle_introducer_lost());
+        lock(&self.outbox).clear();
+    }
+
     /// Says whether a datagram has come for the race.
-    fn wait_for_seat(&self, at_most: Duration) -> bool {
+    fn wait_for_seat(&self, race: RaceId, at_most: Duration) -> bool {
         let board = lock(&self.board);
-        let waited = self.arrived.wait_timeout_while(board, at_most, |it| !it.has_any_for_race());
+        let waited = self.arrived.wait_timeout_while(board, at_most, |it| !it.has_any_for(race));
         waited.is_ok_and(|(_, it)| !it.timed_out())
-    }
-}
-
-impl Board {
-    /// Takes what came to the socket at `local`.
-    pub fn handle_datagram(
-        &mut self,
-        at: Time,
-        source: SocketAddr,
-        local: SocketAddr,
-        bytes: &[u8],
-    ) {
-        let (sockets, mut connections) = self.connections();
-        let mut letter = None;
-        // Anyone can send one, and one thread reads for all links. So a parser's panic costs one datagram.
-        let is_for_a_connection = catch_unwind(AssertUnwindSafe(|| {
-            let Some((ends, bytes)) = sockets.unwrap((local, source), bytes) else { return false };
-            if bare::is_bare(&bytes) {
-                sockets.inbox.push(ends.1, at, bytes.into());
-                return false;
-            }
-            if doorsteps::is_letter(&bytes) {
-                let is_relayed = ends.0 != local;
-                letter = is_relayed.then_some(bytes);
-                return is_relayed;
-            }
-            // A peer that dials again does so from the address of its dead link, so both must see it.
-            connections.by_ref().for_each(|it| it.handle_datagram(at, ends, &bytes));
-            true
-        }));
-        drop(connections);
-        letter.inspect(|it| self.handle_doorstep(clock::now(), it));
-        if is_for_a_connection.unwrap_or(true) {
-            self.tick(clock::now());
-        }
-    }
-
-    /// The race has accepted a bare datagram from `key`. Only that counts as hearing it, or junk could keep a dead link.
-    pub fn handle_accepted(&mut self, now: Time, key: &PublicKey, is_deaf: bool) {
-        self.hear(now, key, !is_deaf).for_each(|it| it.handle_accepted(now, is_deaf));
-    }
-
-    /// Does what is due, and gives when to call again, which is `latest` at the latest.
-    pub fn handle_time(&mut self, latest: Instant) -> Instant {
-        let is_urgent = self.is_dialling() || self.connections().1.any(|it| it.is_lost());
-        self.context.wants_relays |= self.expects_links();
-        let (sockets, connections) = self.connections();
-        sockets.renew(is_urgent);
-        sockets.tick();
-        let wakes = connections.filter_map(|it| it.tick(sockets.candidates()));
-        let wake = wakes.fold(latest, Instant::min);
-        self.context.report(&mut self.ice);
-        self.tick(clock::now());
-        wake
-    }
-
-    fn has_any_for_race(&self) -> bool {
-        !self.context.inbox.is_empty() || self.has_datagram(true)
     }
 }
 
@@ -265,10 +219,10 @@ async fn read_on(shared: &Shared, (local, socket): &Socket) -> io::Result<()> {
         failed_reads = 0;
         let is_for_the_race = shared.act(|board| {
             board.handle_datagram(now(), source, *local, &buffer[..length]);
-            board.has_any_for_race()
+            board.has_any_for_a_race()
         });
         if is_for_the_race {
-            shared.arrived.notify_one();
+            shared.arrived.notify_all();
             lock(&shared.bell).iter().for_each(|ring| ring());
         }
     }
@@ -287,8 +241,12 @@ async fn keep_time(shared: Arc<Shared>) {
             for digger in board.context.diggers.drain(..) {
                 tokio::spawn(digger.run(shared.tls.clone()));
             }
-            // A handshake would take a beat for each of its steps.
-            let is_lent = is_asked_for && !board.is_opening();
+            let venue = board.races.venue(now());
+            if !shared.has_own_venue && shared.venue.borrow().as_ref() != venue {
+                shared.venue.send_replace(venue.cloned());
+            }
+            // A handshake would take a beat for each of its steps, and one race would read another's datagrams.
+            let is_lent = is_asked_for && !board.is_opening() && board.races.count() == 1;
             shared.is_lent.send_if_modified(|it| std::mem::replace(it, is_lent) != is_lent);
             if is_lent { Instant::now() + LEASE } else { wake }
         });
@@ -296,14 +254,23 @@ async fn keep_time(shared: Arc<Shared>) {
     }
 }
 
-async fn stay_introduced(shared: Arc<Shared>, url: String) {
+async fn stay_introduced(shared: Arc<Shared>) {
+    let mut venues = shared.venue.subscribe();
     loop {
-        if let Err(error) = converse(&shared, &url).await {
-            tracing::debug!(target: "skidline", %error, "the introducer is not there");
-        }
-        shared.act(Board::handle_introducer_lost);
-        lock(&shared.outbox).clear();
-        sleep(REDIAL).await;
+        let venue = venues.borrow_and_update().clone();
+        let stay = async {
+            let Some(Venue { url, room }) = venue else { return std::future::pending().await };
+            lock(&shared.board).enter(&room);
+            loop {
+                if let Err(error) = converse(&shared, &url).await {
+                    tracing::debug!(target: "skidline", %error, "the introducer is not there");
+                }
+                shared.lose_introducer();
+                let is_full = lock(&shared.board).is_introducer_full;
+                sleep(if is_full { WAIT_FOR_ROOM } else { REDIAL }).await;
+            }
+        };
+        tokio::select! { () = stay => {}, _ = venues.changed() => shared.lose_introducer() }
     }
 }
 

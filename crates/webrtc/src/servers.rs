@@ -5,7 +5,7 @@ use crate::{IceServer, Trouble, UnusableServer};
 /// A browser gathers candidates from each, and gives up on a list that is much longer.
 const MOST_SERVERS: usize = 16;
 /// `skidline-net`'s, which a browser does not build.
-const FOR_THE_PLAYER: &str = "skidline::player";
+pub const FOR_THE_PLAYER: &str = "skidline::player";
 
 /// What a TURN server means by the error `code`.
 pub fn refusal(code: u16) -> &'static str {

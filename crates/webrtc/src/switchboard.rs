@@ -3,25 +3,24 @@
 //! Either end may dial. If both do at once, the lower key's offer wins. A new connection replaces a
 //! peer's link only once it is open, so no letter, old or new, can cut a link that works.
 
-#[cfg_attr(target_arch = "wasm32", allow(dead_code))]
-pub mod doorsteps;
 mod sdp;
 mod stopgap;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use skidline_sync::{Bytes, MAX_DATAGRAM, PublicKey, SecretKey, Time};
+use skidline_sync::{Bytes, MAX_DATAGRAM, MAX_SEATS, PublicKey, SecretKey, Time};
 
 use crate::allowance::Allowance;
 use crate::letter::{Body, Description, Down, Letter, Up, encode, hello_bytes};
-use crate::servers::Servers;
+use crate::servers::{FOR_THE_PLAYER, Servers};
 use crate::{IceServer, Meeting, NoPath, Trouble, random};
-use doorsteps::Courier;
 use stopgap::Stopgap;
 
 /// How long a call to the introducer may take. A fresh one is quicker than TCP's ever longer waits.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long before an introducer that is full is called again.
+pub const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
 /// How often an offer or an answer is repeated.
 const REPEAT: Duration = Duration::from_secs(1);
 /// How long a connection may take to open once both ends know of it.
@@ -31,7 +30,7 @@ const KEEP_ALIVE: Duration = Duration::from_millis(400);
 /// After this much silence a link is dialled anew, and kept meanwhile.
 const SILENCE: Duration = Duration::from_secs(2);
 /// After this much the player is told, as after `skidline-net`'s `PATH_PATIENCE`.
-const NO_PATH: Duration = Duration::from_secs(7);
+pub const NO_PATH: Duration = Duration::from_secs(7);
 /// After this much, a stranger's place is free again.
 const STRANGERS_SILENCE: Duration = Duration::from_secs(10);
 /// Datagrams for each peer apart, so that a flood loses only its own. Also letters, of all peers together.
@@ -72,8 +71,6 @@ pub enum Mail {
 pub trait Connection: Sized {
     /// What all the connections of an endpoint are made from.
     type Context;
-    /// Whether its endpoint can send a datagram through a relay by itself, as a browser can't.
-    const HAS_DOORSTEPS: bool = false;
 
     /// Why no connection of this kind can use a server that is well formed.
     fn objection(_: &IceServer) -> Option<&'static str> {
@@ -101,10 +98,13 @@ pub struct Switchboard<C: Connection> {
     room: String,
     own_servers: Vec<IceServer>,
     introducers_servers: Vec<IceServer>,
-    is_hidden: bool,
+    /// Whether a relay of its own rules out the introducer's servers.
+    is_choosy: bool,
     /// Those and the introducer's.
     pub(crate) ice: Servers,
     is_introduced: bool,
+    /// It said so when it last spoke.
+    pub(crate) is_introducer_full: bool,
     /// How often it has been lost.
     losses: u64,
     /// When the introducer last spoke, and when it was asked to since.
@@ -117,7 +117,8 @@ pub struct Switchboard<C: Connection> {
     turns: [Option<PublicKey>; 2],
     outbox: Vec<Vec<u8>>,
     mail: VecDeque<Mail>,
-    pub(crate) courier: Courier,
+    /// What each key has last written of its own, for a native end to take.
+    pub(crate) whereabouts: BTreeMap<PublicKey, String>,
 }
 
 /// Why a key has a link.
@@ -172,9 +173,10 @@ impl<C: Connection> Switchboard<C> {
             room: meeting.room.clone(),
             own_servers: meeting.ice_servers.clone(),
             introducers_servers: Vec::new(),
-            is_hidden: meeting.hide_address,
+            is_choosy: meeting.hide_address || meeting.is_by_whereabouts(),
             ice: Servers::default(),
             is_introduced: false,
+            is_introducer_full: false,
             losses: 0,
             introducer: Default::default(),
             peers: BTreeMap::new(),
@@ -184,7 +186,7 @@ impl<C: Connection> Switchboard<C> {
             turns: [None; 2],
             outbox: Vec::new(),
             mail: VecDeque::new(),
-            courier: Courier::new(meeting.doorsteps.clone()),
+            whereabouts: BTreeMap::new(),
         };
         board.take_servers(&[]);
         board
@@ -192,6 +194,23 @@ impl<C: Connection> Switchboard<C> {
 
     pub fn key(&self) -> PublicKey {
         self.key.public()
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn secret_key(&self) -> &SecretKey {
+        &self.key
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn room(&self) -> &str {
+        &self.room
+    }
+
+    /// Call it only while the introducer is lost. The links stay.
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn enter(&mut self, room: &str) {
+        self.room = room.into();
+        self.whereabouts.clear();
     }
 
     /// The STUN and TURN servers that it can use, while the introducer is there.
@@ -217,7 +236,7 @@ impl<C: Connection> Switchboard<C> {
         peer.is_wanted &= role != Role::Wanted;
         peer.races = peer.races.saturating_sub(usize::from(role == Role::Seat));
         match peer.role() {
-            Role::Stranger => _ = (self.peers.remove(key), self.courier.doorsteps.remove(key)),
+            Role::Stranger => drop(self.peers.remove(key)),
             Role::Wanted => peer.inboxes[usize::from(FOR_THE_RACE)].clear(),
             Role::Seat => {}
         }
@@ -281,7 +300,8 @@ impl<C: Connection> Switchboard<C> {
         let wanted = self.peers.iter().filter(|(_, it)| it.role() > Role::Stranger);
         let silent = wanted.filter(|(_, it)| now - it.heard > NO_PATH);
         let silent = silent.map(|(key, _)| Trouble::NoPath(*key, self.why_no_path(key)));
-        self.ice.troubles().chain(silent).collect()
+        let full = self.is_introducer_full.then_some(Trouble::IntroducerFull);
+        self.ice.troubles().chain(full).chain(silent).collect()
     }
 
     pub fn why_no_path(&self, key: &PublicKey) -> NoPath {
@@ -294,9 +314,7 @@ impl<C: Connection> Switchboard<C> {
     }
 
     pub fn post(&mut self, to: PublicKey, body: Body) {
-        if !self.is_introduced {
-            self.leave_at_doorsteps(to, body);
-        } else if self.outbox.len() < MOST_WAITING {
+        if self.is_introduced && self.outbox.len() < MOST_WAITING {
             self.outbox.push(encode(&Up::Letter(Letter::sign(&self.key, &self.room, to, body))));
         }
     }
@@ -309,7 +327,12 @@ impl<C: Connection> Switchboard<C> {
                 let signature = self.key.sign(&hello_bytes(&self.room, &nonce));
                 self.outbox = vec![encode(&Up::Hello { key: self.key(), signature })];
                 self.take_servers(&ice_servers);
-                self.is_introduced = true;
+                (self.is_introduced, self.is_introducer_full) = (true, false);
+            }
+            Ok(Down::Full) => {
+                if !std::mem::replace(&mut self.is_introducer_full, true) {
+                    tracing::warn!(target: FOR_THE_PLAYER, "{}", Trouble::IntroducerFull);
+                }
             }
             Ok(Down::Servers(ice_servers)) => self.take_servers(&ice_servers),
             Ok(Down::Letter(letter)) if letter.from == self.key() => {}
@@ -319,6 +342,11 @@ impl<C: Connection> Switchboard<C> {
                 (from, Some(Body::Answer(answer))) => self.handle_answer(now, from, answer),
                 (from, Some(Body::Mail(bytes))) => self.deliver(Mail::Letter(from, bytes)),
                 (from, Some(Body::Datagram(bytes))) => self.handle_posted(now, from, bytes),
+                (from, Some(Body::Whereabouts(text))) => {
+                    if self.whereabouts.len() < MAX_SEATS {
+                        self.whereabouts.insert(from, text);
+                    }
+                }
                 (from, None) => tracing::debug!(target: "skidline", %from, "a letter is forged"),
             },
             Ok(Down::Gone(key)) => self.deliver(Mail::Gone(key)),
@@ -349,7 +377,7 @@ impl<C: Connection> Switchboard<C> {
         let mut letters = Vec::new();
         for (&key, peer) in &mut self.peers {
             peer.tick(now);
-            if !self.is_introduced && !self.courier.doorsteps.contains_key(&key) {
+            if !self.is_introduced {
                 continue;
             }
             if peer.role() > Role::Stranger
@@ -376,8 +404,17 @@ impl<C: Connection> Switchboard<C> {
 
     /// The next datagram for the race, or else for the game. The peers take turns.
     pub fn poll_datagram(&mut self, of_seat: bool) -> Option<Datagram> {
+        self.poll_datagram_from(of_seat, |_| true)
+    }
+
+    pub fn poll_datagram_from(
+        &mut self,
+        of_seat: bool,
+        is_asked: impl Fn(&PublicKey) -> bool,
+    ) -> Option<Datagram> {
         let turn = &mut self.turns[usize::from(of_seat)];
-        let waiting = self.peers.iter_mut().filter(|(_, peer)| peer.has_datagram(of_seat));
+        let waiting =
+            self.peers.iter_mut().filter(|(key, it)| it.has_datagram(of_seat) && is_asked(key));
         let (&from, peer) = waiting.min_by_key(|(key, _)| Some(**key) <= *turn)?;
         *turn = Some(from);
         peer.inboxes[usize::from(of_seat)].pop_front().map(|(at, bytes)| Datagram {
@@ -387,8 +424,8 @@ impl<C: Connection> Switchboard<C> {
         })
     }
 
-    pub fn has_datagram(&self, of_seat: bool) -> bool {
-        self.peers.values().any(|peer| peer.has_datagram(of_seat))
+    pub fn has_datagram_from(&self, of_seat: bool, is_asked: impl Fn(&PublicKey) -> bool) -> bool {
+        self.peers.iter().any(|(key, it)| it.has_datagram(of_seat) && is_asked(key))
     }
 
     pub fn poll_mail(&mut self) -> Option<Mail> {
@@ -434,7 +471,7 @@ impl<C: Connection> Switchboard<C> {
     fn take_servers(&mut self, introducers: &[IceServer]) {
         self.introducers_servers = introducers.into();
         // Whoever names a server learns the address of all who ask it.
-        let is_wary = self.is_hidden && self.own_servers.iter().any(IceServer::is_turn);
+        let is_wary = self.is_choosy && self.own_servers.iter().any(IceServer::is_turn);
         let introducers = if is_wary { &[] } else { introducers };
         self.ice.take([&self.own_servers, introducers].concat(), C::objection);
     }
@@ -464,9 +501,7 @@ impl<C: Connection> Switchboard<C> {
             self.connect(now, from, Role::Stranger);
         }
         let is_lower = self.key() < from;
-        self.learn_doorsteps(from, &offer.sdp);
-        let can_answer = self.is_introduced || self.courier.doorsteps.contains_key(&from);
-        let Some(peer) = self.peers.get_mut(&from).filter(|_| can_answer) else { return };
+        let Some(peer) = self.peers.get_mut(&from).filter(|_| self.is_introduced) else { return };
         let role = peer.role();
         if let Some(link) = peer.link.as_mut().filter(|it| it.id == offer.attempt) {
             return link.take_candidates(&offer.sdp, role);
@@ -492,7 +527,6 @@ impl<C: Connection> Switchboard<C> {
 
     fn handle_answer(&mut self, now: Time, from: PublicKey, answer: Description) {
         let Some(plain) = sdp::without_candidates(&answer.sdp) else { return };
-        self.learn_doorsteps(from, &answer.sdp);
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let (role, mut both) = (peer.role(), peer.attempt.iter_mut().chain(&mut peer.link));
         let Some(attempt) = both.find(|it| it.id == answer.attempt) else { return };

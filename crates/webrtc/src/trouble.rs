@@ -23,6 +23,8 @@ pub enum Trouble {
     Server(UnusableServer),
     /// The relay at this address drops what is over a limit of its own. A browser can't tell.
     Throttled(String),
+    /// The introducer has no place for this end, which keeps asking for one.
+    IntroducerFull,
     /// A key that is wanted has not been heard for seven seconds.
     NoPath(PublicKey, NoPath),
 }
@@ -58,6 +60,9 @@ impl fmt::Display for Trouble {
                 f,
                 "the relay {} throttles this seat, and drops part of the race. Its owner must raise its limit",
                 url.escape_debug()
+            ),
+            Trouble::IntroducerFull => f.write_str(
+                "the server that introduces the players is full, so this seat waits for a place. Its owner must run more",
             ),
             Trouble::NoPath(key, why) => {
                 write!(f, "there is no path to {:.8}. {why}", key.to_string())

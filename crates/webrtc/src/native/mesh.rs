@@ -7,6 +7,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use skidline_net::{Arrival, FOR_THE_PLAYER, PATH_PATIENCE, Transport, Udp};
 use skidline_sync::{Roster, Seat, Seats, Time, Wake};
 
+use super::races::RaceId;
 use super::server::Socket;
 use super::{Shared, lock, now};
 use crate::Endpoint;
@@ -21,11 +22,13 @@ const FLOOD: (usize, Duration) = (64, Duration::from_secs(1));
 const IS_LINUX: bool = cfg!(target_os = "linux");
 const POLL_ERROR: Duration = Duration::from_millis(if IS_LINUX { 0 } else { 2 });
 
-/// A [`Transport`] over an [`Endpoint`], which serves one mesh at a time.
+/// A [`Transport`] over an [`Endpoint`], which may serve the next race while the last one lingers.
 ///
 /// It is for a session's datagrams only. Those are encrypted already, and go to a native seat as they are.
 pub struct Mesh {
+    /// Of the seats that are dialled.
     claim: Claim,
+    race: RaceId,
     readers: Vec<(Socket, Udp)>,
     read_since_sleep: usize,
     flooded_until: Time,
@@ -42,21 +45,29 @@ pub struct Source {
 }
 
 impl Mesh {
-    /// Starts connecting to every other seat of `roster`. Links that the endpoint has already are used as they are.
+    /// Starts connecting to every other seat of `roster`. Links that the endpoint has already are used as they are, such as those that it [expects](Endpoint::expect).
     pub fn new(endpoint: &Endpoint, roster: &Roster) -> Mesh {
         Mesh::among(endpoint, roster, roster.seats())
     }
 
     /// The same for some `seats` only, in a game that reaches the rest in another way.
     pub fn among(endpoint: &Endpoint, roster: &Roster, seats: Seats) -> Mesh {
-        let unreached = seats
+        let unreached: Seats = seats
             .iter()
             .filter(|&it| roster.key(it).is_some_and(|it| it != endpoint.key()))
             .collect();
-        endpoint.0.peek(|board| board.context.inbox = Default::default());
+        let (race, dialled) = endpoint.0.peek(|board| {
+            let (id, race) = board.races.hold(roster.race());
+            let has_no_wire =
+                |&seat: &Seat| roster.key(seat).is_some_and(|it| !race.wires.contains_key(&it));
+            let dialled: Seats = unreached.iter().filter(has_no_wire).collect();
+            race.dialled = dialled.iter().filter_map(|it| roster.key(it)).collect();
+            (id, dialled)
+        });
         *lock(&endpoint.0.shared.bell) = None;
         Mesh {
-            claim: Claim::new(endpoint, roster, seats),
+            claim: Claim::new(endpoint, roster, dialled),
+            race,
             readers: Vec::new(),
             read_since_sleep: 0,
             flooded_until: Time(0),
@@ -120,11 +131,19 @@ impl Mesh {
     }
 }
 
+impl Drop for Mesh {
+    fn drop(&mut self) {
+        lock(&self.shared().board).races.let_go(self.race);
+    }
+}
+
 impl Transport for Mesh {
     type Source = Source;
 
     fn send(&mut self, to: Seat, datagram: &[u8]) {
-        self.claim.send(to, datagram);
+        if let Some(key) = self.claim.roster.key(to) {
+            self.shared().act(|board| board.send_in(now(), self.race, &key, datagram));
+        }
     }
 
     /// Each datagram went at once.
@@ -134,13 +153,13 @@ impl Transport for Mesh {
         self.tell_of_no_path();
         let more = self.shared().borrow_sockets() && self.read()?;
         let mut delivered = 0;
-        for it in std::iter::from_fn(|| lock(&self.shared().board).context.inbox.pop()).take(BATCH)
-        {
+        let board = || lock(&self.shared().board);
+        for it in std::iter::from_fn(|| board().races.get(self.race).inbox.pop()).take(BATCH) {
             let source = Source { is_deaf: Some(it.is_from_the_deaf()) };
             deliver(Arrival { bytes: it.datagram(), at: it.at, source });
             delivered += 1;
         }
-        for it in std::iter::from_fn(|| self.claim.receive()).take(BATCH) {
+        for it in std::iter::from_fn(|| board().poll_dialled(self.race)).take(BATCH) {
             deliver(Arrival { bytes: &it.bytes, at: it.at, source: Source { is_deaf: None } });
             delivered += 1;
         }
@@ -150,7 +169,7 @@ impl Transport for Mesh {
     /// It shows that the link is alive, and moves nothing: only a check that is answered says where to send.
     fn follow(&mut self, seat: Seat, source: Source) {
         if let Some((key, is_deaf)) = self.claim.roster.key(seat).zip(source.is_deaf) {
-            lock(&self.shared().board).handle_accepted(now(), &key, is_deaf);
+            lock(&self.shared().board).handle_accepted(now(), self.race, &key, is_deaf);
         }
     }
 
@@ -160,7 +179,7 @@ impl Transport for Mesh {
         }
         let until = wake.at.min(now() + LONGEST_SLEEP);
         let is_woken = if !self.shared().borrow_sockets() {
-            wake.on_datagram && self.shared().wait_for_seat(until - now())
+            wake.on_datagram && self.shared().wait_for_seat(self.race, until - now())
         } else if wake.on_datagram || !IS_LINUX || now() < self.flooded_until {
             self.poll((until - now()).saturating_sub(POLL_ERROR)).contains(&true)
         } else {

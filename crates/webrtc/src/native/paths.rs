@@ -35,6 +35,8 @@ const CONSENT: Duration = Duration::from_secs(30);
 const UPKEEP: Duration = Duration::from_secs(60);
 pub const MOST_PAIRS: usize = 128;
 const MOST_IN_A_ROUND: usize = 4;
+/// A rival can name ever new ones.
+const MOST_ADDRESSES: usize = 1024;
 
 /// This end's address, which may be at a relay, and the other's.
 pub type Ends = (SocketAddr, SocketAddr);
@@ -115,7 +117,13 @@ impl Paths {
     }
 
     pub fn handle_candidate(&mut self, candidate: &Candidate) {
-        self.candidates.insert(candidate.addr(), candidate.kind() == CandidateKind::Relayed);
+        self.handle_address(candidate.addr(), candidate.kind() == CandidateKind::Relayed);
+    }
+
+    pub fn handle_address(&mut self, address: SocketAddr, is_relayed: bool) {
+        if self.candidates.len() < MOST_ADDRESSES {
+            self.candidates.insert(address, is_relayed);
+        }
     }
 
     /// ICE would send on this pair, to a browser.
@@ -164,9 +172,15 @@ impl Paths {
 
     /// Only who got a pair's check knows the number in it.
     pub fn handle_answer(&mut self, at: Time, ends: Ends, answer: &[u8]) {
-        let is_its = |it: &&mut Pair| it.check.0.get(8..20) == answer.get(8..20);
-        if let Some(pair) = self.pairs.get_mut(&ends).filter(is_its) {
-            let took = at - pair.check.1;
+        let is_its = |it: &&Pair| it.check.0.get(8..20) == answer.get(8..20);
+        if let Some(pair) = self.pairs.get(&ends).filter(is_its) {
+            self.handle_round_trip(at, ends, at - pair.check.1);
+        }
+    }
+
+    /// For a caller that writes its own checks, and has had the answer to one.
+    pub fn handle_round_trip(&mut self, at: Time, ends: Ends, took: Duration) {
+        if let Some(pair) = self.pairs.get_mut(&ends) {
             (pair.owed, pair.round_trip) = (None, Some(pair.round_trip.unwrap_or(took).min(took)));
             pair.answered = Some(at);
             self.choose(at);

@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use str0m::Candidate;
 use str0m::net::Transmit;
 
-use super::bare::Inbox;
 use super::clock::{instant, now, since};
 use super::demand::Demand;
 use super::paths::Ends;
@@ -59,7 +58,6 @@ pub struct Sockets {
     candidates: Vec<Candidate>,
     renewed: Instant,
     pub(super) diggers: Vec<Digger>,
-    pub inbox: Inbox,
 }
 
 impl Sockets {
@@ -80,7 +78,6 @@ impl Sockets {
             candidates: Vec::new(),
             renewed: instant(),
             diggers: Vec::new(),
-            inbox: Inbox::default(),
         };
         bound.bind_new()?;
         if bound.sockets.is_empty() {
@@ -173,13 +170,6 @@ impl Sockets {
         {
             let _lost = socket.send_to(contents, destination);
         }
-    }
-
-    /// Sends to an address at one of this end's relays, and to no other.
-    pub fn send_within_a_relay(&mut self, to: SocketAddr, bytes: &[u8]) {
-        let is_it =
-            |it: &&mut Server| it.relay.as_ref().is_some_and(|it| it.address.ip() == to.ip());
-        self.servers.iter_mut().filter(is_it).for_each(|it| it.send_through(to, bytes));
     }
 
     /// What a peer sent, directly or through a relay, and between which addresses.

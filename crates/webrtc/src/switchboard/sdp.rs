@@ -1,6 +1,6 @@
 //! What is taken from the other end's description. Anyone in the room may have written it.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
 use crate::NoPath;
 
@@ -26,15 +26,6 @@ pub fn without_candidates(sdp: &str) -> Option<String> {
 
 pub fn candidates(sdp: &str) -> impl Iterator<Item = &str> {
     sdp.lines().filter(|line| is_candidate(line)).map(|line| &line["a=".len()..])
-}
-
-pub fn relayed(sdp: &str) -> impl Iterator<Item = SocketAddr> {
-    candidates(sdp).filter_map(|it| match Vec::from_iter(it.split_whitespace())[..] {
-        [_, _, _, _, ip, port, _, "relay", ..] => {
-            Some(SocketAddr::new(ip.parse().ok()?, port.parse().ok()?))
-        }
-        _ => None,
-    })
 }
 
 /// Whether to try `candidate` of a key that has no seat, after those that are `taken`. `own` is this end's description.

@@ -115,7 +115,7 @@ fn relayed_at(relayed: SocketAddr) -> (Sockets, UdpSocket) {
     let (mut board, server) = told_of_a_relay();
     board.awaits_newcomers = true;
     assert!(gets_relay(&mut board, &server, relayed, 20));
-    (board.context, server)
+    (board.switchboard.context, server)
 }
 
 #[test]
