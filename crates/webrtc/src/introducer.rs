@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -30,6 +31,8 @@ use pigeonhole::Pigeonhole;
 
 /// How often a peer is pinged, and how long it has to say hello or take a message.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// With so many seated it opens no new room. The door takes more, so that a room can fill, and a newcomer be told.
+const MOST_SEATED: usize = 9_000;
 const LONGEST_ROOM: usize = 100;
 /// A peer's letters are read, and those for it sent, at this pace. So no crowd can keep a page busy with them.
 const PACE: Duration = Duration::from_millis(1);
@@ -37,6 +40,8 @@ const PACE: Duration = Duration::from_millis(1);
 const LOGIN: Duration = Duration::from_secs(3600);
 
 /// Introduces peers to one another. It keeps nothing, and holds no key.
+///
+/// It seats 9,000, and then tells whoever wants a new room that it is full. Any number may run side by side, if each room has one.
 ///
 /// It speaks plain HTTP. To serve the internet, put it behind a proxy that adds TLS and passes WebSockets.
 /// It takes 256 connections from one address, but any number from its own machine: a proxy there must have the limit.
@@ -65,6 +70,7 @@ pub struct Introducer {
 struct Hall {
     settings: Introducer,
     rooms: Mutex<HashMap<String, Room>>,
+    seated: AtomicUsize,
 }
 
 type Room = HashMap<PublicKey, (IpAddr, Arc<Pigeonhole>)>;
@@ -130,7 +136,9 @@ async fn upgrade(
         // The newest socket of a key gets its letters: the player may have reloaded. The one before
         // is not hung up on, or it would dial again, and take the place back.
         hall.rooms().entry(room.clone()).or_default().insert(key, (address, pigeonhole.clone()));
+        hall.seated.fetch_add(1, Relaxed);
         hall.attend(socket, &room, key, &user, &pigeonhole).await;
+        hall.seated.fetch_sub(1, Relaxed);
         hall.see_out(&room, key, &pigeonhole);
     })
 }
@@ -159,7 +167,7 @@ fn user_at(address: IpAddr, headers: &HeaderMap) -> String {
 
 impl Hall {
     fn open(settings: Introducer) -> io::Result<(Arc<Hall>, Router)> {
-        let hall = Arc::new(Hall { settings, rooms: Mutex::default() });
+        let hall = Arc::new(Hall { settings, rooms: Mutex::default(), seated: 0.into() });
         IceServer::check_all(&hall.servers("anyone"))?;
         let routes = Router::new().route("/meet/{room}", get(upgrade).head(sign_of_life));
         Ok((hall.clone(), routes.with_state(hall)))
@@ -178,6 +186,10 @@ impl Hall {
 
     async fn greet(&self, socket: &mut WebSocket, room: &str, user: &str) -> Option<PublicKey> {
         if room.len() > LONGEST_ROOM {
+            return None;
+        }
+        if self.seated.load(Relaxed) >= MOST_SEATED && !self.rooms().contains_key(room) {
+            socket.send(Message::binary(encode(&Down::Full))).await.ok()?;
             return None;
         }
         let nonce = random();

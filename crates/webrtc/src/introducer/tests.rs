@@ -171,3 +171,27 @@ fn no_stranger_drowns_a_guests_hello() {
         }
     }
 }
+
+#[test]
+fn one_that_is_full_says_so_and_still_lets_a_room_fill() {
+    let (hall, routes) = Hall::open(Introducer::default()).unwrap();
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let server = listener.local_addr().unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let serve = async { axum::serve(tokio::net::TcpListener::from_std(listener)?, routes).await };
+    std::thread::spawn(move || runtime.block_on(serve));
+    let _first = Visitor::enter(server, 1);
+    hall.seated.fetch_add(MOST_SEATED - 1, Relaxed);
+
+    let meeting = crate::Meeting::new(format!("http://{server}"), "new");
+    let meeting = crate::Meeting { bind: Some(server.ip()), ..meeting };
+    let late = crate::Endpoint::open(SecretKey::from_seed([3; 32]), &meeting).unwrap();
+    let until = |is_so: &dyn Fn() -> bool| {
+        assert!((0..6000).any(|_| (std::thread::sleep(Duration::from_millis(10)), is_so()).1));
+    };
+    until(&|| late.troubles() == [crate::Trouble::IntroducerFull]);
+    let _second = Visitor::enter(server, 2);
+    hall.seated.fetch_sub(2, Relaxed);
+    until(&|| late.is_introduced() && late.troubles().is_empty());
+}
