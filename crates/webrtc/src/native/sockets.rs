@@ -212,7 +212,7 @@ impl Sockets {
 
     /// Tells `servers` how each of them is doing.
     pub(crate) fn report(&self, servers: &mut Servers) {
-        for (named, addresses) in &self.named {
+        for (named, addresses) in self.named.iter().filter(|_| !self.is_released) {
             let ways = self.servers.iter().filter(|it| it.is_routed() && it.named.url == named.url);
             let no_way = match addresses[..] {
                 [] => "its name was not found",
