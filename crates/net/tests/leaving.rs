@@ -243,3 +243,20 @@ fn two_seats_in_one_folder_each_have_a_trace_of_their_own() {
     thread::scope(|scope| players.map(|it| drop(scope.spawn(|| result(it)))));
     assert_eq!(copies(&folder, "trace.jsonl").len(), 2, "known issue D1410");
 }
+
+#[test]
+fn a_player_with_the_result_lingers_apart_and_has_timed_each_wait() {
+    let folder = tempfile::tempdir().unwrap();
+    let [first, other] = players(&folder, Threads::Two);
+    assert_eq!(first.summary().phases.starting_ms, None);
+    thread::scope(|scope| {
+        let other = scope.spawn(|| result(other).0);
+        let first = play(first, |it| it.ending().is_some());
+        let phases = first.summary().phases;
+        assert!(phases.linking_ms.is_some() && phases.linking_ms <= phases.starting_ms);
+        assert!(phases.countdown_ms.and(phases.signing_ms).and(phases.saving_ms).is_some());
+        let ending = first.linger_in_background().unwrap().wait().unwrap();
+        assert!(matches!(ending, Some(Ending::Finished(_))));
+        assert_eq!(other.join().unwrap(), [0, 1]);
+    });
+}

@@ -323,7 +323,7 @@ async fn a_report_counts_once_and_only_from_a_seat_and_no_stranger_makes_a_label
     let field = Field::open("--seats 2 --region eu").await;
     switch(&field, "v\"2", None, false).await;
     until(async || metrics(&field).await.contains("league_build_closed{")).await;
-    let summary = json!({"ending": "removed", "frames": 90, "stalled_frames": 10, "desyncs": 1, "freezes": u32::MAX});
+    let summary = json!({"ending": "removed", "frames": 90, "stalled_frames": 10, "desyncs": 1, "freezes": u32::MAX, "phases": {"queue_ms": u32::MAX, "starting_ms": 250}});
     let summary: Summary = serde_json::from_value(summary).unwrap();
     for (build, region) in [("v\"2", "eu"), ("made-up", "made-up")] {
         let its = Entry { build: build.into(), region: Some(region.into()), ..entry("") };
@@ -342,6 +342,7 @@ async fn a_report_counts_once_and_only_from_a_seat_and_no_stranger_makes_a_label
             ("race_desyncs_total", 1.0),
             ("race_freezes_total", 10.0),
             ("race_stall_ratio_sum", 0.1),
+            ("race_phase_seconds_sum", 60.25),
         ] {
             assert_eq!(
                 sum(&field, &format!("league_{name}{labels}")).await,
