@@ -159,6 +159,11 @@ impl Company {
         Some(asked.fold(fitted, |most, &it| most.max(it)).min(usual.input_delay))
     }
 
+    /// As [`Core::has_seen_spikes`].
+    pub fn has_seen_spikes(&self) -> bool {
+        self.core.has_seen_spikes()
+    }
+
     /// The names of those who would hear this player, and the round trip to each.
     pub fn listeners(&self) -> Vec<(String, Duration)> {
         let members = self.core.members();

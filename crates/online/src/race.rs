@@ -125,7 +125,9 @@ fn run_unless(
     is_past: impl FnOnce(&Ways, &mut Player<Watched>, &mut Screen) -> Result<bool>,
 ) -> Result<Exit> {
     let Race { card, roster, folder, config, called_off_at, is_traced, lingers_apart } = race;
-    let (data, key) = (DataFolder::new(folder), launch.key().clone());
+    let line_records = ways.line_records.as_deref().unwrap_or(folder);
+    let (data, key) =
+        (DataFolder::new(folder).with_line_records_in(line_records), launch.key().clone());
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), called_off_at, ..Scene::new(card.game(), seat) };
     let setup = Setup { config, ..Setup::new(roster.clone(), key.clone(), life) };
@@ -156,6 +158,9 @@ fn run_unless(
         meshes.hold_until_idle();
     }
     let mut player = seating.start(game, |_| Ok(meshes), Threads::Two)?;
+    if ways.has_seen_spikes {
+        player.recall_spikes();
+    }
     ways.reel =
         links.meeting(card).map(|it| Reel::open(card.clone(), it, key.clone(), data.clone()));
     trace.iter().for_each(|trace| player.trace_to(trace.clone()));

@@ -31,6 +31,10 @@ pub struct Ways {
     pub reel: Option<Reel>,
     /// The seats of races that are over, which stay on for stragglers. Dropping these waits for them.
     pub lingerers: Vec<Closing>,
+    /// Where what its races show of this machine's line is kept. A bot has none, as its player's races show the same.
+    pub line_records: Option<std::path::PathBuf>,
+    /// Whether its lobby has seen spikes on that line.
+    pub has_seen_spikes: bool,
 }
 
 /// Both, as one race's transport.

@@ -590,6 +590,9 @@ impl Racer {
             setup.roster = setup.roster.with_start_by(start_by);
         }
         let mut player = Player::start(game, setup, &self.endpoint()?)?;
+        if self.company.as_ref().is_some_and(Company::has_seen_spikes) {
+            player.recall_spikes();
+        }
         if self.is_traced {
             player
                 .trace(|lines| TRACE.with_borrow_mut(|it| *it += &String::from_utf8_lossy(lines)));

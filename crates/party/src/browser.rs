@@ -42,7 +42,11 @@ impl Party {
     pub fn race<G: Game>(&mut self, game: G) -> Result<Player<G>, Error> {
         let setup = self.0.core().take_setup()?;
         let player = Player::start(game, setup, self.0.network.endpoint());
-        Ok(player.inspect_err(|_| self.0.core().end_race())?)
+        let mut player = player.inspect_err(|_| self.0.core().end_race())?;
+        if self.0.core().has_seen_spikes() {
+            player.recall_spikes();
+        }
+        Ok(player)
     }
 
     /// Drops the race's player, so that this member can be ready for the next.

@@ -16,6 +16,7 @@ use skidline_sync::{Bytes, Config, Hash, MAX_SEATS, PROTOCOL_VERSION, PublicKey,
 use crate::cup;
 use crate::error::within;
 use crate::link::Link;
+use crate::spikes::Spikes;
 use crate::status::{Message, Profile, Stage, Status};
 use crate::{
     Contact, Error, Invitation, MAX_ADDRESS, MAX_BUILD, MAX_CHOICE, MAX_MESSAGE, MAX_NAME,
@@ -111,6 +112,7 @@ pub struct Core {
     scoring: scoring::Scoring,
     shown: view::Shown,
     events: VecDeque<Event>,
+    spikes: Spikes,
 }
 
 struct Peer {
@@ -174,6 +176,7 @@ impl Core {
             scoring: Default::default(),
             shown: Default::default(),
             events: VecDeque::new(),
+            spikes: Spikes::default(),
         })
     }
 

@@ -13,6 +13,7 @@ mod party;
 #[cfg_attr(not(target_arch = "wasm32"), path = "native.rs")]
 mod platform;
 mod seal;
+mod spikes;
 mod start;
 mod status;
 mod stream;

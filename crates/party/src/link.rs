@@ -57,6 +57,8 @@ pub struct Heard {
     /// The other end is new, or has forgotten all that it was told.
     pub is_afresh: bool,
     pub enclosed: Option<(PublicKey, Vec<u8>)>,
+    /// How much longer it took than the quickest of late, if it came directly and says when it left.
+    pub late_by: Option<Duration>,
 }
 
 pub struct Link {
@@ -88,6 +90,8 @@ struct Session {
     /// When nothing was waiting for a receipt, or one came.
     flowed: Time,
     trips: VecDeque<Duration>,
+    /// Of as many datagrams, in microseconds from an origin of the link's own.
+    transits: VecDeque<i64>,
 }
 
 impl Link {
@@ -169,7 +173,7 @@ impl Link {
         if is_direct && envelope.counter == session.newest {
             session.heard_directly = Some(at);
         }
-        let mut heard = Heard { is_newest, is_afresh, enclosed: None };
+        let mut heard = Heard { is_newest, is_afresh, ..Heard::default() };
         match content {
             Content::Hello => {}
             Content::For(to, datagram) => heard.enclosed = Some((to, datagram)),
@@ -177,6 +181,7 @@ impl Link {
                 if is_newest && talk.hears_directly {
                     self.reached = at;
                 }
+                heard.late_by = (is_newest && is_direct).then(|| session.time(at, talk.stamp));
                 session.handle_talk(at, talk, is_newest);
             }
         }
@@ -225,6 +230,16 @@ impl Link {
 }
 
 impl Session {
+    /// How late a datagram with this `stamp` is.
+    fn time(&mut self, at: Time, stamp: u64) -> Duration {
+        let transit = at.0.wrapping_sub(stamp) as i64;
+        self.transits.truncate(TRIPS - 1);
+        self.transits.push_front(transit);
+        Duration::from_micros(
+            transit.abs_diff(self.transits.iter().fold(transit, |a, &b| a.min(b))),
+        )
+    }
+
     fn handle_talk(&mut self, at: Time, talk: Talk, is_newest: bool) {
         if self.outward.handle_receipt(talk.receipt) {
             self.flowed = self.flowed.max(at);

@@ -104,7 +104,11 @@ impl Party {
         self.0.shared.is_lent.store(true, Relaxed);
         let lane = Lane { shared: self.0.shared.clone(), roster: setup.roster.clone() };
         let launch = lock(&self.0.shared.launch).clone();
-        Ok(launch.seat(setup, data)?.start(game, |_| Ok(lane), threads)?)
+        let mut player = launch.seat(setup, data)?.start(game, |_| Ok(lane), threads)?;
+        if self.0.core().has_seen_spikes() {
+            player.recall_spikes();
+        }
+        Ok(player)
     }
 }
 

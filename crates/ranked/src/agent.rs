@@ -316,7 +316,7 @@ impl Agent {
     fn call(&mut self, call: Call, fresh: Option<(Signed, Life, Waits)>) -> Result<(), Error> {
         let (folder, launch) = (self.folder.of(call.roster.race())?, self.launch.clone());
         let (roster, called_off_at) = self.client.by_own_clock(&call)?;
-        let data = DataFolder::new(&folder);
+        let data = DataFolder::new(&folder).with_line_records_in(self.folder.data());
         let data = if self.options.trace { data.with_trace() } else { data };
         let own = ice::own_whereabouts(&call, &launch.key().public());
         if let Some(own) = own.as_ref().filter(|_| fresh.is_none()) {

@@ -92,6 +92,11 @@ impl Folder {
         Ok(Some(Folder::read(data, key, league, lock, tell)?))
     }
 
+    /// The folder that it was opened in, which all leagues share.
+    pub fn data(&self) -> &Path {
+        self.path.parent().unwrap_or(&self.path)
+    }
+
     fn read(
         data: &Path,
         key: SecretKey,

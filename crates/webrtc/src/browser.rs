@@ -3,6 +3,7 @@
 mod clock;
 mod connection;
 mod events;
+mod line_record;
 mod player;
 mod scout;
 mod timing;

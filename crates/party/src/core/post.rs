@@ -33,6 +33,12 @@ impl Core {
         self.open(at, datagram, true)
     }
 
+    /// Whether this machine's own line has had spikes in the last minutes. Its race should then [expect them](skidline_sync::Node::recall_spikes).
+    pub fn has_seen_spikes(&self) -> bool {
+        let others = self.own.table.keys().filter(|&key| key != self.me);
+        self.spikes.are_seen_by_most(&Vec::from_iter(others), self.now)
+    }
+
     /// Says where this machine hears `key`. As the host it tells the others, who may know no better.
     pub fn handle_sighting(&mut self, key: &PublicKey, address: Vec<u8>) {
         if let Some(peer) = self.peers.get_mut(key).filter(|_| address.len() <= MAX_ADDRESS) {
@@ -104,6 +110,12 @@ impl Core {
         if let Some(peer) = self.peers.get_mut(&from).filter(|_| heard.is_afresh) {
             (peer.status, peer.told, peer.given) = Default::default();
             self.show_departure(&from);
+        }
+        // A page that loads or races is itself slow to read.
+        if let Some(late_by) =
+            heard.late_by.filter(|_| matches!(self.own.stage, Stage::Idle | Stage::Ready(_)))
+        {
+            self.spikes.handle_datagram(from, at, late_by);
         }
         match heard.enclosed.filter(|_| is_direct) {
             Some((to, enclosed)) if to == self.me => _ = self.open(at, &enclosed, false),

@@ -3,6 +3,7 @@
 mod coming_and_going;
 mod cups;
 mod figures;
+mod spikes;
 mod starting;
 mod talking;
 mod world;

@@ -27,6 +27,8 @@ pub struct World {
     pub jitter_ms: u64,
     /// From and to.
     pub cuts: BTreeSet<(u8, u8)>,
+    /// A machine whose line holds all that it sends or is sent, and until when.
+    pub spike: (u8, Time),
     /// All that was ever sent: from, to, and the datagram.
     pub tape: Vec<(u8, u8, Vec<u8>)>,
     numbers: BTreeMap<PublicKey, u8>,
@@ -56,6 +58,7 @@ impl World {
             one_way_ms: 30,
             jitter_ms: 30,
             cuts: BTreeSet::new(),
+            spike: (0, Time(0)),
             tape: Vec::new(),
             numbers: BTreeMap::new(),
             flying: BTreeMap::new(),
@@ -241,8 +244,9 @@ impl World {
                 if self.rng.f64() >= self.loss && !self.cuts.contains(&(*from, *to)) {
                     let way =
                         Duration::from_millis(self.one_way_ms + self.rng.u64(0..=self.jitter_ms));
-                    self.flying
-                        .insert((self.now + way, self.rng.usize(..)), (*to, datagram.clone()));
+                    let is_held = [*from, *to].contains(&self.spike.0);
+                    let due = (self.now + way).max(if is_held { self.spike.1 } else { self.now });
+                    self.flying.insert((due, self.rng.usize(..)), (*to, datagram.clone()));
                 }
             }
         }

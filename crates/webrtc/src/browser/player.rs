@@ -16,7 +16,7 @@ use skidline_sync::{
 use skidline_trace::{Refresh, Settings, Tracer, Witness};
 
 use super::events::Alarm;
-use super::{now, refresh_time, window};
+use super::{line_record, now, refresh_time, window};
 use crate::Endpoint;
 use crate::endpoint::Claim;
 
@@ -40,7 +40,8 @@ pub enum StartError {
 /// One player's end of a race, in a browser. It has the methods of `skidline-net`'s `Player` that don't block.
 ///
 /// While its tab is hidden it does nothing, as if its process were paused, unless it has left. Dropping it is a crash: to go politely,
-/// [`leave`](Player::leave) and refresh until it [is done](Player::is_done). It saves nothing.
+/// [`leave`](Player::leave) and refresh until it [is done](Player::is_done). It saves nothing but the records of its
+/// [line](skidline_sync::LineFlaw), in the local storage.
 pub struct Player<G: Game> {
     simulation: Simulation<Witness<G>>,
     settings: Settings,
@@ -67,7 +68,8 @@ impl<G: Game> Player<G> {
     /// Joins a race, or after a reload rejoins it with the same key and a fresh life.
     pub fn start(game: G, setup: Setup, endpoint: &Endpoint) -> Result<Player<G>, StartError> {
         let (config, game) = (setup.config.clone(), Witness { game, tracer: None });
-        let (node, simulation) = Session::new(game, setup, now())?.split(Schedule::TwoThreads);
+        let (mut node, simulation) = Session::new(game, setup, now())?.split(Schedule::TwoThreads);
+        line_record::recall(&mut node);
         let (settings, roster) = (Settings::new(node.seat(), &config), node.roster().clone());
         roster.first_life(node.seat()).ok_or(StartError::NoFirstLives)?;
         let talker = Rc::new_cyclic(|talker: &Weak<RefCell<Talker>>| {
@@ -119,7 +121,8 @@ impl<G: Game> Player<G> {
             return Err(io::Error::new(io::ErrorKind::InvalidData, mistake));
         }
         talker.node.handle_feedback(self.simulation.poll_feedback());
-        self.ending = self.ending.take().or_else(|| talker.node.ending().cloned());
+        let news = || talker.node.ending().cloned().inspect(|_| line_record::note(&talker.node));
+        self.ending = self.ending.take().or_else(news);
         let (stats, waiting_for) = (talker.node.stats(), talker.node.waiting_for());
         let (status, has_left) = (self.simulation.status(), self.simulation.is_muted());
         if !has_left {
@@ -255,6 +258,11 @@ impl<G: Game> Player<G> {
     /// Shows `listener` each feed as the node gives it up, which may be between two refreshes.
     pub fn overhear(&mut self, listener: impl FnMut(&Feed) + 'static) {
         self.talker.borrow_mut().listeners.push(Box::new(listener));
+    }
+
+    /// As [`Node::recall_spikes`], for a game whose lobby has seen some. Those of earlier races it remembers by itself.
+    pub fn recall_spikes(&mut self) {
+        self.with_node(Node::recall_spikes);
     }
 
     /// Lends the half that talks, for example to [take the replay](Node::take_replay). Don't tick or feed it.
