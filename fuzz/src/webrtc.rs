@@ -69,11 +69,12 @@ pub fn play(script: &[u8]) -> bool {
     while !script.is_empty() && world.step(&mut script).is_ok() {}
     world.run(5);
     world.has_heard[0] = false;
+    let poll_bare = world.boards[VICTIM].add_race();
     world.boards[FRIEND].send(now(), &key(VICTIM).public(), GREETING);
     world.boards[FRIEND].send_for_race(now(), &key(VICTIM).public(), GREETING);
     world.run(2);
-    let mut bare = std::iter::from_fn(|| world.boards[VICTIM].context.inbox.pop());
-    assert!(bare.any(|it| it.datagram() == GREETING), "the honest link carries no race");
+    let mut bare = std::iter::from_fn(|| poll_bare(&mut world.boards[VICTIM]));
+    assert!(bare.any(|it| it == GREETING), "the honest link carries no race");
     assert!(world.has_heard[0], "the honest link carries no more");
     world.has_heard[1]
 }

@@ -91,6 +91,13 @@ impl Board {
         wake
     }
 
+    /// Begins a race, and gives what takes the next bare datagram that has come for it.
+    #[cfg(feature = "internals")]
+    pub fn add_race(&mut self) -> impl Fn(&mut Board) -> Option<Vec<u8>> + use<> {
+        let race = self.races.add().0;
+        move |board| Some(board.races.get(race).inbox.pop()?.datagram().into())
+    }
+
     pub(crate) fn note_candidates(&mut self) {
         self.races.handle_candidates(self.switchboard.context.candidates());
     }
