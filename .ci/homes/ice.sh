@@ -198,6 +198,24 @@ ice_throttled() {
     grep -m1 "throttles this seat" "$dir/p1.log" >"$dir/results"
 }
 
+# A player who hides serves part of a state of 4 MB to one who rejoins. She sends her relay no more than it carries.
+# It runs only by name, since a busy machine takes longer over that state than the race lasts.
+big_state() {
+    party 20 cone cone cone cone
+    party_flags+=(--state-bytes 4000000)
+    enter 1 --relay-only
+    all_race
+    # Its burst is one second's worth. Until the crash she sends a fifth of that.
+    rule 1 iifname lan udp dport 3478 limit rate over 250000 bytes/second counter
+    sleep 5
+    crash p4
+    says p1 "p4 dropped out"
+    enter 4
+    says p1 "p4 came back"
+    all_agree
+    inside router1 nft list chain ip home through | grep "counter packets 0 "
+}
+
 # One player has only IPv6, and the others only IPv4. It crashes and rejoins.
 ipv6_alone() {
     party 20 ipv6 cone symmetric

@@ -200,6 +200,10 @@ impl Transport for Meshes {
         }
     }
 
+    fn metered(&self) -> Option<(Seats, u32)> {
+        self.webrtc.as_ref()?.0.metered()
+    }
+
     fn wait(&mut self, wake: Wake) -> io::Result<()> {
         self.release();
         match (&mut self.iroh, &mut self.webrtc) {

@@ -266,6 +266,10 @@ impl Transport for Lane {
         self.roster.key(seat).inspect(|key| lock(&self.shared.network).follow(key, source));
     }
 
+    fn metered(&self) -> Option<(skidline_sync::Seats, u32)> {
+        lock(&self.shared.network).metered()
+    }
+
     fn wait(&mut self, wake: Wake) -> io::Result<()> {
         lock(&self.shared.network).wait(Wake { at: wake.at.min(now() + 2 * TICKS[1]), ..wake })
     }

@@ -11,7 +11,7 @@ pub mod webrtc;
 
 use std::io;
 
-use skidline_sync::{PublicKey, Roster, Time, Wake};
+use skidline_sync::{PublicKey, Roster, Seats, Time, Wake};
 
 use crate::{Contact, Invitation};
 
@@ -51,6 +51,11 @@ pub trait Network {
 
     /// Where `key` was last followed to, if that is an address that others could use.
     fn sighting(&self, _key: &PublicKey) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// The seats of the race whose links pass something with a limit, such as a relay, and the kbit/s of that which snapshots may take.
+    fn metered(&self) -> Option<(Seats, u32)> {
         None
     }
 

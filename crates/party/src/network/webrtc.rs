@@ -120,6 +120,11 @@ impl Network for OverWebRtc {
     }
 
     #[cfg(not(target_arch = "wasm32"))]
+    fn metered(&self) -> Option<(skidline_sync::Seats, u32)> {
+        self.race.as_ref()?.mesh.metered()
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
     fn wait(&mut self, wake: Wake) -> io::Result<()> {
         if let Some(Race { mesh, .. }) = &mut self.race {
             return mesh.wait(wake);

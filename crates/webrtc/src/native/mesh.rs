@@ -14,6 +14,8 @@ use crate::Endpoint;
 use crate::endpoint::Claim;
 
 const BATCH: usize = 32;
+/// What is left of a relay's limit for each link's race, with a stick on a lossy line. Snapshots get the rest, and at least a quarter.
+const RACE_KBIT: u32 = 130;
 /// Well within the [`LEASE`](super::LEASE).
 const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 /// After so many datagrams between two sleeps it wakes for each for this long, or the kernel's queue would fill.
@@ -171,6 +173,16 @@ impl Transport for Mesh {
         if let Some((key, is_deaf)) = self.claim.roster.key(seat).zip(source.is_deaf) {
             lock(&self.shared().board).handle_accepted(now(), self.race, &key, is_deaf);
         }
+    }
+
+    /// A relay drops the rest of a second that is over its limit, with no queue to warn of it, and inputs too.
+    fn metered(&self) -> Option<(Seats, u32)> {
+        let (board, roster, now) = (lock(&self.shared().board), &self.claim.roster, now());
+        let limit = board.context.limit_kbit()?;
+        let is_relayed = |key| board.path(now, &key) == Some(crate::Path::Relayed);
+        let seats = roster.seats().filter(|it| roster.key(it).is_some_and(is_relayed));
+        let kbit = limit.saturating_sub(RACE_KBIT * seats.len() as u32).max(limit / 4);
+        (!seats.is_empty()).then_some((seats, kbit))
     }
 
     fn wait(&mut self, wake: Wake) -> io::Result<()> {

@@ -37,6 +37,8 @@ const SETTLED: (u32, Duration) = (30, Duration::from_secs(2));
 pub struct Relay {
     pub client: Client,
     pub address: SocketAddr,
+    /// What the server says that it carries for this address, each way.
+    pub limit_kbit: Option<u32>,
     renew_at: Instant,
     permissions: BTreeMap<IpAddr, Leave>,
     channels: BTreeMap<SocketAddr, (u16, Leave)>,
@@ -58,6 +60,7 @@ impl Relay {
         let mut relay = Relay {
             client,
             address,
+            limit_kbit: grant.limit_kbit,
             renew_at: renewal_of(grant),
             permissions: BTreeMap::new(),
             channels: BTreeMap::new(),

@@ -102,6 +102,11 @@ impl Sockets {
         &self.candidates
     }
 
+    /// The least that any of its relays has said that it carries.
+    pub fn limit_kbit(&self) -> Option<u32> {
+        self.servers.iter().filter_map(|it| it.relay.as_ref()?.limit_kbit).min()
+    }
+
     /// Takes a server, or its new login. With no `addresses` those that it had stand.
     pub fn add_server(&mut self, mut addresses: Vec<SocketAddr>, server: &IceServer) {
         for (_, old) in self.named.extract_if(.., |it| it.0.url == server.url) {

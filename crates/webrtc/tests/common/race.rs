@@ -46,6 +46,12 @@ impl Race {
         self.until(|race| race.heard.iter().flatten().all(|&it| it > then))
     }
 
+    /// What the first seat's mesh lets snapshots take.
+    #[allow(dead_code, reason = "only the tests of relays ask")]
+    pub fn metered(&self) -> Option<(usize, u32)> {
+        self.seats[0].1.metered().map(|(seats, kbit)| (seats.len(), kbit))
+    }
+
     fn beat(&mut self) {
         self.beat += 1;
         let seats = Vec::from_iter(self.seats.iter().map(|it| it.0));

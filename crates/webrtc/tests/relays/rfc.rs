@@ -193,3 +193,19 @@ fn a_rival_that_answers_no_check_for_thirty_seconds_is_sent_no_data_until_it_doe
     mend();
     println!("heard again in {:?}", race.until_all_hear());
 }
+
+#[test]
+#[ignore = "needs coturn"]
+fn snapshots_get_what_the_race_leaves_of_the_limit_that_a_relay_states() {
+    let relay = Relay::start(221, &[]);
+    let meeting = meeting(220, &[&relay]);
+    let [ann, bob, cy] =
+        [(222, true), (223, false), (224, false)].map(|it| open(it.0, it.1, &meeting));
+    let mut race = Race::new(&[&ann, &bob, &cy]);
+    race.until_all_hear();
+    // `max-bps=250000`, in units of 1,024 bits.
+    race.until(|it| it.metered() == Some((2, 1953 - 2 * 130)));
+    let [bob, cy] = [225, 226].map(|it| open(it, false, &meeting));
+    Race::new(&[&bob, &cy])
+        .until(|it| bob.path(&cy.key()) == Some(Path::Direct) && it.metered().is_none());
+}

@@ -37,6 +37,9 @@ struct Args {
     seconds: u32,
     #[arg(long, default_value_t = 1)]
     races: u32,
+    /// Pads the game's state to this size.
+    #[arg(long, default_value_t = 0)]
+    state_bytes: usize,
     #[arg(long)]
     relay_only: bool,
     /// The relays' own, if it is self-signed.
@@ -59,7 +62,8 @@ fn main() -> Result<()> {
         party.score(ending.result().with_context(|| format!("no result: {ending}"))?)?;
         let stalled =
             f64::from(player.stats().stalled_frames as u32) / f64::from(player.view().frame.0);
-        println!("Result verified, {:.2}% stalled", 100.0 * stalled);
+        let freeze = player.summary().longest_freeze_ms;
+        println!("Result verified, {:.2}% stalled, for {freeze} ms at most", 100.0 * stalled);
         if start.call().number >= args.races {
             return Ok(());
         }
@@ -114,7 +118,8 @@ fn race(
 ) -> Result<Player<Skidline>> {
     let (call, folder) = (start.call(), args.data.join(format!("race-{}", start.call().number)));
     let (seats, seed) = (call.seats.len(), start.seed()[0].into());
-    let rules = Rules { seats, seconds: args.seconds, state_bytes: 0, stick_bits: 0, seed };
+    let rules =
+        Rules { seats, seconds: args.seconds, state_bytes: args.state_bytes, stick_bits: 0, seed };
     let data = DataFolder::new(&folder).with_trace();
     let mut player = party.race(Skidline::new(rules), data, Threads::Two)?;
     std::fs::create_dir_all(&folder)?;
