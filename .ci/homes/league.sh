@@ -1,6 +1,6 @@
 # The worlds of .ci/nat for a league that is given nothing but its relays, and so introduces the seats itself.
 
-worlds+=([league_alone]=35 [league_both_restart]=30 [league_of_eight]=35 [league_down]=40 [league_again]=40 [league_in_c]=50)
+worlds+=([league_alone]=35 [league_both_restart]=30 [league_of_eight]=35 [two_lines]=40 [league_down]=40 [league_again]=40 [league_in_c]=50)
 programs+=(ranked)
 
 # league SECONDS KIND...: with a seat and a home for each kind of router.
@@ -120,6 +120,20 @@ league_again() {
     local races=("$dir"/pc1/league-*/*/call.json)
     [ ${#races[@]} = 2 ]
     for call in "${races[@]}"; do folders="league-*/$(basename "$(dirname "$call")")" agree 3 "" pc1 pc2 pc3; done
+}
+
+# A computer has a second line in reserve, behind a symmetric router. Each line in turn is dead for longer than a seat is kept.
+two_lines() {
+    league 28 cone cone symmetric
+    home 4 symmetric
+    inside pc4 ip link set eth netns "$prefix-$world-pc1" name wwan
+    inside pc1 ip -batch - <<<$'link set wwan up\naddress add 192.168.4.2/24 dev wwan\nroute add default via 192.168.4.1 metric 700'
+    enter 1 --reserve wwan
+    all_race
+    sleep 2
+    cut_off 1 11
+    cut_off 4 11
+    counted
 }
 
 # One player hides, one in each language crashes and rejoins, and the league is down at the finish.

@@ -204,6 +204,7 @@ pub unsafe extern "C" fn skidline_league_open(
             build: optional_text(given.build, "build")?.unwrap_or_default().into(),
             certificate: optional_text(given.certificate, "certificate")?.map(Vec::from),
             hide_address: given.hide_address,
+            reserve: None,
             trace: given.trace,
         };
         let member = Member::open(options).map_err(|it| Code::Io.of(it))?;

@@ -60,7 +60,12 @@ impl Ice {
         let root =
             options.certificate.as_deref().and_then(|it| CertificateDer::from_pem_slice(it).ok());
         let certificate = root.map(|it| it.to_vec());
-        let meeting = Meeting { hide_address: is_hidden, certificate, ..Meeting::default() };
+        let meeting = Meeting {
+            hide_address: is_hidden,
+            certificate,
+            reserve: options.reserve.clone(),
+            ..Meeting::default()
+        };
         let endpoint = Endpoint::open(key.clone(), &meeting)?;
         Ok(Ice { endpoint, is_hidden, relays: Vec::new(), gathering_since: None })
     }

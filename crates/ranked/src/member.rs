@@ -33,6 +33,11 @@ pub struct Options {
     ///
     /// It is off since a relay adds to the round trip and costs its owner. Turn it on for a player who asks. See `journal/ice.md`.
     pub hide_address: bool,
+    /// The name of a network interface, such as `wwan0`, that a race goes over only while the usual one fails.
+    ///
+    /// An outage of either then costs 40 ms and a round trip. It is off since such a line may be paid for by the byte.
+    /// Turn it on for a player who has one and asks. See `journal/reserve.md`.
+    pub reserve: Option<String>,
     /// Leaves `trace.jsonl` in each race's folder, for the commands `check` and `report`.
     // It is off since every settled state is then hashed, and a minute takes about 1 MB. Turn it on in play tests. See `journal/own-races.md`.
     pub trace: bool,

@@ -22,6 +22,11 @@ pub struct Meeting {
     /// If `ice_servers` has a TURN server, the introducer's are then left out. It is off since a relay adds to the
     /// round trip and costs its owner. Turn it on for a player who races strangers. See `journal/ice.md`.
     pub hide_address: bool,
+    /// The name of a network interface, such as `wwan0`, that a native race by whereabouts goes over only while the usual one fails.
+    ///
+    /// An outage of either then costs 40 ms and a round trip. It is off since such a line may be paid for by the byte.
+    /// Turn it on for a player who has one and asks. One who hides does without. See `journal/reserve.md`.
+    pub reserve: Option<String>,
     /// A certificate to trust beside the web's usual roots, in DER form, for an introducer or a relay that takes TLS. A browser ignores it.
     pub certificate: Option<Vec<u8>>,
 }

@@ -16,6 +16,7 @@ mod paths;
 mod races;
 mod relay;
 mod rendezvous;
+mod reserve;
 mod server;
 mod sockets;
 mod tunnel;
@@ -115,7 +116,7 @@ struct Shared {
 impl Station {
     pub fn open(key: SecretKey, meeting: &Meeting) -> io::Result<Station> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let mut sockets = Sockets::bind(meeting.bind)?;
+        let mut sockets = Sockets::bind_with(meeting.bind, meeting.reserve.clone())?;
         if meeting.hide_address {
             sockets.hide();
         }

@@ -12,7 +12,7 @@ const MOST_RELAYED: usize = 4;
 
 /// An endpoint's addresses: its own, as servers see it, and at its relays. One that hides has only the last.
 ///
-/// As text they are like `ice 192.168.1.2:5000 198.51.100.7:5000 r203.0.113.1:49200`.
+/// As text they are like `ice 192.168.1.2:5000 198.51.100.7:5000 r203.0.113.1:49200`. One that is in reserve begins with `x`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Whereabouts(Vec<Address>);
@@ -21,6 +21,8 @@ pub struct Whereabouts(Vec<Address>);
 pub(crate) struct Address {
     pub at: SocketAddr,
     pub is_relayed: bool,
+    /// On a line that is to carry a race only while the usual one fails.
+    pub is_reserve: bool,
 }
 
 /// The text is not that of [`Whereabouts`].
@@ -60,9 +62,16 @@ impl Whereabouts {
 impl fmt::Display for Whereabouts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("ice")?;
-        self.0
-            .iter()
-            .try_for_each(|it| write!(f, " {}{}", if it.is_relayed { "r" } else { "" }, it.at))
+        let mark = |it: &Address| {
+            if it.is_relayed {
+                "r"
+            } else if it.is_reserve {
+                "x"
+            } else {
+                ""
+            }
+        };
+        self.0.iter().try_for_each(|it| write!(f, " {}{}", mark(it), it.at))
     }
 }
 
@@ -73,8 +82,9 @@ impl FromStr for Whereabouts {
         let mut words = text.split(' ');
         words.next().filter(|&it| it == "ice").ok_or(BadWhereabouts)?;
         let address = |word: &str| {
-            let at = word.strip_prefix('r').unwrap_or(word).parse().or(Err(BadWhereabouts))?;
-            Ok(Address { at, is_relayed: word.starts_with('r') })
+            let at =
+                word.strip_prefix(['r', 'x']).unwrap_or(word).parse().or(Err(BadWhereabouts))?;
+            Ok(Address { at, is_relayed: word.starts_with('r'), is_reserve: word.starts_with('x') })
         };
         words.map(address).collect::<Result<Vec<_>, _>>().map(Whereabouts::of)
     }

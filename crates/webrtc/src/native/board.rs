@@ -99,7 +99,8 @@ impl Board {
     }
 
     pub(crate) fn note_candidates(&mut self) {
-        self.races.handle_candidates(self.switchboard.context.candidates());
+        let sockets = &self.switchboard.context;
+        self.races.handle_candidates(sockets.candidates(), sockets.reserves());
     }
 
     /// Sends what the connections and the wires have.

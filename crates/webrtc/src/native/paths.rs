@@ -33,6 +33,10 @@ const IPV6: Duration = Duration::from_millis(20);
 const CONSENT: Duration = Duration::from_secs(30);
 /// A spare pair is checked this often, which keeps its permission at a relay.
 const UPKEEP: Duration = Duration::from_secs(60);
+/// With a line in reserve at either end, a race goes over that too after this much silence, until the chosen pair has answered.
+const QUIET: Duration = Duration::from_millis(40);
+/// What each such line counts for. Any other pair beats it.
+const RESERVE: Duration = Duration::from_secs(3);
 pub const MOST_PAIRS: usize = 128;
 const MOST_IN_A_ROUND: usize = 4;
 /// A rival can name ever new ones.
@@ -45,6 +49,10 @@ pub struct Paths {
     pairs: BTreeMap<Ends, Pair>,
     /// Both ends' candidates, and whether each is at a relay.
     candidates: BTreeMap<SocketAddr, bool>,
+    /// The addresses of this end's line in reserve, and of the other's.
+    reserves: [BTreeSet<IpAddr>; 2],
+    /// When either end was last found to hear nothing, if there is such a line.
+    alarm: Option<Time>,
     chosen: Option<Ends>,
     /// ICE's own choice, if the other end goes by that. It is left only while it does not answer.
     nominated: Option<Ends>,
@@ -75,6 +83,8 @@ impl Paths {
         Paths {
             pairs,
             candidates,
+            reserves: Default::default(),
+            alarm: None,
             chosen,
             nominated,
             trusted_until,
@@ -106,7 +116,8 @@ impl Paths {
 
     /// Whether to tell the other end that its datagrams don't come. It may be sending on another pair than this end.
     pub fn is_deaf(&self, now: Time) -> bool {
-        self.accepted.is_none_or(|(at, _)| now - at > SILENCE.0)
+        let silence = if self.has_a_reserve() { QUIET } else { SILENCE.0 };
+        self.accepted.is_none_or(|(at, _)| now - at > silence)
     }
 
     /// Whether the chosen pair does not answer, and no other has.
@@ -124,6 +135,19 @@ impl Paths {
         if self.candidates.len() < MOST_ADDRESSES {
             self.candidates.insert(address, is_relayed);
         }
+    }
+
+    pub fn handle_reserves(&mut self, reserves: [BTreeSet<IpAddr>; 2]) {
+        self.reserves = reserves;
+    }
+
+    /// The pairs on which a race's datagram is to go beside the chosen one just now.
+    pub fn poll_standbys(&mut self, now: Time) -> Vec<Ends> {
+        if self.has_a_reserve() && self.accepted.is_some_and(|it| it.1 || self.is_deaf(now)) {
+            self.alarm = Some(now);
+        }
+        let consents = |it: &Ends| self.pairs[it].answered.is_some_and(|at| now - at < CONSENT);
+        if self.is_alarmed() { self.standbys().filter(consents).collect() } else { Vec::new() }
     }
 
     /// ICE would send on this pair, to a browser.
@@ -147,6 +171,7 @@ impl Paths {
     pub fn handle_check(&mut self, now: Time, ends: Ends, check: &[u8], is_needed: bool) -> bool {
         let could_be_better = |chosen| match self.pairs[&ends].round_trip {
             Some(_) => self.cost(ends) + EACH_RELAY / 2 < self.cost(chosen),
+            None if self.lines(ends) != self.lines(chosen) => self.cost(ends) < self.cost(chosen),
             None => self.kind(chosen) == Path::Relayed && self.kind(ends) == Path::Direct,
         };
         let goes = is_needed
@@ -155,6 +180,7 @@ impl Paths {
                 .get(&ends)
                 .is_none_or(|it| now - it.since < YOUTH || now - it.check.1 > UPKEEP)
             || self.chosen.is_none_or(|it| it == ends || could_be_better(it))
+            || self.standbys().any(|it| it == ends)
             || self.is_lost(now);
         if goes {
             let new = Pair { since: now, ..Pair::default() };
@@ -201,14 +227,44 @@ impl Paths {
         self.round_at = now + ROUND;
         let mut round = BTreeSet::from_iter(self.chosen);
         if is_first || self.is_lost(now) {
-            round.extend(self.spares());
+            round.extend(self.spares().into_iter().chain(self.standbys()));
         }
         let round = self.pairs.iter_mut().filter(|it| round.contains(it.0));
         round.map(|(&ends, pair)| (ends, pair.ask(now).into())).collect()
     }
 
     fn is_in_doubt(&self, now: Time) -> bool {
-        now > self.trusted_until || self.accepted.is_some_and(|it| it.1) && !self.is_deaf(now)
+        now > self.trusted_until
+            || self.accepted.is_some_and(|it| it.1) && !self.is_deaf(now)
+            || self.is_alarmed()
+    }
+
+    fn has_a_reserve(&self) -> bool {
+        self.reserves.iter().any(|it| !it.is_empty())
+    }
+
+    /// What comes over the reserve ends the silence, so only an answer shows that the chosen pair works.
+    fn is_alarmed(&self) -> bool {
+        self.alarm.is_some() && self.chosen.is_some_and(|it| self.pairs[&it].answered <= self.alarm)
+    }
+
+    /// Whether each end is on its line in reserve.
+    fn lines(&self, ends: Ends) -> [bool; 2] {
+        [self.reserves[0].contains(&ends.0.ip()), self.reserves[1].contains(&ends.1.ip())]
+    }
+
+    /// For each end that has two lines, the best pair that differs from the chosen one only in that end's. Silent ones take turns.
+    fn standbys(&self) -> impl Iterator<Item = Ends> {
+        (0..2).filter(|&end| !self.reserves[end].is_empty()).filter_map(|end| {
+            let mut lines = self.lines(self.chosen?);
+            lines[end] ^= true;
+            let able = self
+                .pairs
+                .iter()
+                .filter(|it| it.1.round_trip.is_some() && self.lines(*it.0) == lines);
+            let missed = |it: &Pair| it.owed.map_or(0, |it| it.0 / MOST_MISSED);
+            able.min_by_key(|it| (missed(it.1), self.cost(*it.0))).map(|it| *it.0)
+        })
     }
 
     /// One pair for each way round, so that some pair does without whatever has died. Those of one way take turns.
@@ -246,6 +302,7 @@ impl Paths {
             + RELAYED * relays.min(1)
             + EACH_RELAY * relays
             + IPV6 * ends.0.is_ipv6().into()
+            + RESERVE * self.lines(ends).into_iter().map(u32::from).sum()
     }
 
     /// The relay at each end. An address that only a check has shown is at a relay if it has the IP address of one.

@@ -146,15 +146,16 @@ impl Races {
         wires.filter(|it| it.1.is_sought(now)).map(|it| *it.0).collect()
     }
 
-    pub fn handle_candidates(&mut self, candidates: &[Candidate]) {
+    pub fn handle_candidates(&mut self, usual: &[Candidate], reserves: &[Candidate]) {
         let address = |it: &Candidate| Address {
             at: it.addr(),
             is_relayed: it.kind() == CandidateKind::Relayed,
+            is_reserve: reserves.contains(it),
         };
-        let whereabouts = Whereabouts::of(candidates.iter().map(address));
+        let candidates = || usual.iter().chain(reserves);
+        let whereabouts = Whereabouts::of(candidates().map(address));
         if whereabouts != self.home.whereabouts {
-            let sources =
-                candidates.iter().filter(|it| it.kind() != CandidateKind::ServerReflexive);
+            let sources = candidates().filter(|it| it.kind() != CandidateKind::ServerReflexive);
             let (sources, digest) = (sources.map(address).collect(), digest(&whereabouts));
             self.home = Home { whereabouts, digest, sources, ..self.home };
         }

@@ -8,12 +8,13 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-use str0m::Candidate;
 use str0m::net::Transmit;
+use str0m::{Candidate, CandidateKind};
 
 use super::clock::{instant, now, since};
 use super::demand::Demand;
 use super::paths::Ends;
+use super::reserve::Reserve;
 use super::server::{Server, Socket};
 use super::tunnel::Digger;
 use crate::allowance::Allowance;
@@ -50,6 +51,7 @@ pub struct Sockets {
     sockets: Vec<Socket>,
     /// The best of the addresses that the machine has just now. Only those are offered.
     addresses: Vec<IpAddr>,
+    reserve: Reserve,
     /// The one of the sockets at which tunnels end.
     inner: Option<Socket>,
     /// Each server that is named, with what its name stands for.
@@ -61,7 +63,12 @@ pub struct Sockets {
 }
 
 impl Sockets {
+    #[cfg(any(test, feature = "internals"))]
     pub fn bind(only: Option<IpAddr>) -> io::Result<Sockets> {
+        Sockets::bind_with(only, None)
+    }
+
+    pub fn bind_with(only: Option<IpAddr>, reserve: Option<String>) -> io::Result<Sockets> {
         let mut bound = Sockets {
             only,
             introduced_at: None,
@@ -72,6 +79,7 @@ impl Sockets {
             is_released: false,
             sockets: Vec::new(),
             addresses: Vec::new(),
+            reserve: Reserve::new(reserve),
             inner: None,
             named: Vec::new(),
             servers: Vec::new(),
@@ -105,6 +113,11 @@ impl Sockets {
     /// The least that any of its relays has said that it carries.
     pub fn limit_kbit(&self) -> Option<u32> {
         self.servers.iter().filter_map(|it| it.relay.as_ref()?.limit_kbit).min()
+    }
+
+    /// Those that are not among the others, since a link that is dialled could not tell that they may cost money.
+    pub fn reserves(&self) -> &[Candidate] {
+        &self.reserve.candidates
     }
 
     /// Takes a server, or its new login. With no `addresses` those that it had stand.
@@ -202,7 +215,7 @@ impl Sockets {
         for server in self.servers.iter_mut().filter(|it| it.is_spent()) {
             if self.sockets.len() < MOST_SOCKETS
                 && self.new_ports.take(now())
-                && let Some(socket) = bind(server.socket.0.ip())
+                && let Some(socket) = bind(server.socket.0.ip(), &self.reserve)
             {
                 self.sockets.push(socket.clone());
                 server.move_to(socket);
@@ -243,13 +256,16 @@ impl Sockets {
             let has_network = addresses.iter().any(|it| it.is_ipv4() && !it.is_loopback());
             addresses.retain(|it| !(has_network && it.is_loopback()));
         }
-        addresses.retain(|&it| Candidate::host((it, 1).into(), "udp").is_ok());
+        let reserved = self.reserve.look()?;
+        addresses.retain(|&it| {
+            Candidate::host((it, 1).into(), "udp").is_ok() && !reserved.contains(&it)
+        });
         let servers = self.named.iter().flat_map(|it| it.1.clone());
         let routed = servers.chain(FAR.iter().flat_map(|it| it.parse())).filter_map(routed_from);
         let addresses = best_of(addresses, &Vec::from_iter(routed.chain(self.introduced_at)));
-        for &address in &addresses {
+        for &address in addresses.iter().chain(&self.reserve.addresses) {
             if self.sockets.len() < MOST_SOCKETS && self.outer().all(|it| it.0.ip() != address) {
-                self.sockets.extend(bind(address));
+                self.sockets.extend(bind(address, &self.reserve));
             }
         }
         self.addresses = addresses;
@@ -275,8 +291,22 @@ impl Sockets {
                 alternate.and_then(|it| self.route_one(&named, it, 2 * at));
             }
         }
+        self.route_reserve();
         let excess = self.servers.len().saturating_sub(MOST_SERVERS);
         self.servers.extract_if(.., |it| !it.is_routed()).take(excess).for_each(drop);
+    }
+
+    /// Asks two servers where they see the reserve. It takes no address at a relay: it can send to a rival's.
+    fn route_reserve(&mut self) {
+        let all = self.named.iter().filter(|it| !it.0.is_over_tcp() && !self.is_hidden);
+        let all = Vec::from_iter(all.flat_map(|it| it.1.clone()));
+        for own in self.reserve.addresses.clone() {
+            let Some(socket) = self.outer().find(|it| it.0.ip() == own).cloned() else { continue };
+            for &address in all.iter().filter(|it| it.is_ipv4() == own.is_ipv4()).take(2) {
+                let named = IceServer { url: format!("stun:{address}"), ..IceServer::default() };
+                self.route_from(socket.clone(), &named, address, 0);
+            }
+        }
     }
 
     fn route_one(
@@ -286,6 +316,16 @@ impl Sockets {
         turn: usize,
     ) -> Option<&Server> {
         let socket = self.socket_for(address, named)?;
+        Some(self.route_from(socket, named, address, turn))
+    }
+
+    fn route_from(
+        &mut self,
+        socket: Socket,
+        named: &IceServer,
+        address: SocketAddr,
+        turn: usize,
+    ) -> &Server {
         let way = (&named.url, address, socket.0.ip());
         let known =
             self.servers.iter().position(|it| (&it.named.url, it.address, it.socket.0.ip()) == way);
@@ -299,14 +339,14 @@ impl Sockets {
             server.renew();
         }
         server.turn = server.turn.or(Some(turn));
-        Some(server)
+        server
     }
 
     fn socket_for(&mut self, address: SocketAddr, named: &IceServer) -> Option<Socket> {
         let routed = routed_from(address)?;
         if named.is_over_tcp() {
             if self.inner.is_none() {
-                self.inner = bind(Ipv4Addr::LOCALHOST.into());
+                self.inner = bind(Ipv4Addr::LOCALHOST.into(), &self.reserve);
                 self.sockets.extend(self.inner.clone());
             }
             return self.inner.clone();
@@ -318,7 +358,8 @@ impl Sockets {
     fn gather(&mut self) {
         let servers = || self.servers.iter().filter(|it| it.is_routed());
         let mut hosts = Vec::from_iter(self.outer().map(|it| it.0));
-        hosts.retain(|it| self.addresses.contains(&it.ip()));
+        let is_reserved = |it: SocketAddr| self.reserve.addresses.contains(&it.ip());
+        hosts.retain(|&it| self.addresses.contains(&it.ip()) || is_reserved(it));
         let is_idle = |host| servers().all(|it| it.socket.0 != host);
         let is_usual = |host: SocketAddr| {
             self.outer().find(|it| it.0.ip() == host.ip()).is_some_and(|it| it.0 == host)
@@ -339,7 +380,10 @@ impl Sockets {
                 candidates.push(new);
             }
         }
-        self.candidates = candidates;
+        let is_in_reserve =
+            |it: &Candidate| it.kind() != CandidateKind::Relayed && is_reserved(it.local());
+        let (reserves, others) = candidates.into_iter().partition(is_in_reserve);
+        (self.reserve.candidates, self.candidates) = (reserves, others);
     }
 }
 
@@ -357,9 +401,9 @@ fn best_of(mut all: Vec<IpAddr>, first: &[IpAddr]) -> Vec<IpAddr> {
     best(true).chain(best(false)).copied().collect()
 }
 
-fn bind(address: IpAddr) -> Option<Socket> {
+fn bind(address: IpAddr, reserve: &Reserve) -> Option<Socket> {
     let socket = UdpSocket::bind((address, 0)).ok()?;
-    socket.set_nonblocking(true).ok()?;
+    socket.set_nonblocking(true).and(reserve.tie(&socket)).ok()?;
     Some((socket.local_addr().ok()?, socket.into()))
 }
 

@@ -148,6 +148,8 @@ impl Wire {
             }
             self.outbox.push((ends, marked.clone()));
         }
+        self.outbox
+            .extend(self.paths.poll_standbys(now).into_iter().map(|it| (it, marked.clone())));
         if let Some(ends) = self.paths.consented(now) {
             self.outbox.push((ends, marked));
         }
@@ -273,6 +275,9 @@ impl Wire {
             .iter()
             .chain(&its)
             .for_each(|it| self.paths.handle_address(it.at, it.is_relayed));
+        let reserves =
+            |it: &[Address]| it.iter().filter(|it| it.is_reserve).map(|it| it.at.ip()).collect();
+        self.paths.handle_reserves([reserves(&home.sources), reserves(&its)]);
         all.into_iter().for_each(|ends| _ = self.pair(now, ends));
         // So that the rival asks for the news.
         if let Some(chosen) =
