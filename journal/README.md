@@ -43,6 +43,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [papers](papers.md) | A read error is never absence, and a paper that the disk has not taken is still handed in. |
 | | [replays](replays.md), [window](window.md) | Replays, the report and the game's window. |
 | | [encryption](encryption.md), [ice](ice.md), [transports](transports.md) | A cipher whose nonce follows from the datagram, and a transport that costs what plain UDP does. |
+| | [turn](turn.md), [reserve](reserve.md) | A TURN client of our own, a second relay only when a link needs it, and a second line after 40 ms of silence. |
 | | [party](party.md) | Every seat signs the call and shows its share of the seed in one step. No promise rests on who hosts. |
 | | [one-cup](one-cup.md) | Members pass on the proof of each race, and all choose between two by who is present. |
 | | [interfaces](interfaces.md) | C and C# cost little more than Rust. Bevy costs about 0.44 µs an entity and frame. |
@@ -55,6 +56,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [member](member.md) | A player's part in a league is one polled library. A leaver moves to another thread only if its game says that it may. |
 | | [deploying](deploying.md) | Debian's programs run a whole league, with three databases, and two guards against a promotion that loses data. |
 | | [near-races](near-races.md), [league-at-scale](league-at-scale.md) | Players time the league's relays, and each copy matches its own players first. |
+| | [places](places.md) | The relays of a place are a pool, and each copy gives out those that it has lately given least. |
 | | [league-at-its-peak](league-at-its-peak.md) | Results, checks and summaries ride on the next entry, and a ticket is shared only once its own copy has passed it over. |
 | | [checks-in-a-race](checks-in-a-race.md) | A player checks its receipts every 30 s in a race too, at the price of the aim for requests. |
 | | [lean-tables](lean-tables.md) | A race is three packed rows, a ticket is written only if it waits, and no batch waits for a lock. |

@@ -112,6 +112,8 @@ Three seats, two of them hidden, were linked again and again. At first the runs 
 
 ### Relays
 
+The client has since been [replaced](turn.md), and takes a second address only on demand.
+
 - **One address at each**, asked from the socket that the system would choose. One for each network, as before, would use up a quota.
 - **IPv4 only**, unless the relay has none. The design asked for both versions. But a seat with only IPv6 can ask over that for an address of IPv4, and a second would double the pairs.
 - **Channels** are bound when data first goes or comes: 4 bytes, where an indication has 36.
@@ -129,7 +131,7 @@ directly. Only counting the packets at a rival showed it. The page's other two e
 **TURN over TLS on port 443**, and not iroh. Such a player needs nothing of its rivals, who see one more relayed candidate, and it can race tabs. With iroh every seat would have to keep a second
 endpoint and relay alive in case one rival needed it, at 25 kbit/s each, and a studio would run two kinds of relay. The price is TCP's stalls for that player, as with iroh's relay.
 
-`turn-client-proto`, which we use for UDP, has a client for TCP. It neither pads a channel's data to four bytes nor skips that padding, which RFC 8656 demands on a stream. So `tunnel.rs` frames the stream and hands its messages to a socket on loopback, and the one
+`turn-client-proto`, which we then used for UDP, has a client for TCP. It neither pads a channel's data to four bytes nor skips that padding, which RFC 8656 demands on a stream. So `tunnel.rs` frames the stream and hands its messages to a socket on loopback, and the one
 client serves both. A tunnel that is silent for 3 s is made anew, since TCP would wait as long again as the outage.
 
 | | each run, s |
