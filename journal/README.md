@@ -57,6 +57,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [deploying](deploying.md) | Debian's programs run a whole league, with three databases, and two guards against a promotion that loses data. |
 | | [near-races](near-races.md), [league-at-scale](league-at-scale.md) | Players time the league's relays, and each copy matches its own players first. |
 | | [places](places.md) | The relays of a place are a pool, and each copy gives out those that it has lately given least. |
+| | [leases](leases.md), [pools](pools.md) | One copy has each key and each pool in memory. A call goes out once the database has it, or else that copy's heir. |
 | | [league-at-its-peak](league-at-its-peak.md) | Results, checks and summaries ride on the next entry, and a ticket is shared only once its own copy has passed it over. |
 | | [checks-in-a-race](checks-in-a-race.md) | A player checks its receipts every 30 s in a race too, at the price of the aim for requests. |
 | | [lean-tables](lean-tables.md) | A race is three packed rows, a ticket is written only if it waits, and no batch waits for a lock. |

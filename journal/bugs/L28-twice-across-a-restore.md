@@ -1,6 +1,6 @@
 # L28. Across a restore, a request was good twice, and one life was called twice
 
-**State:** fixed for requests, and open for a life that asks again. **Found by:** a tester.
+**State:** fixed for clients that name a copy and give `waited_ms`, as ours does. Open for the rest, and for the requests before a player's first answer. **Found by:** a tester.
 
 ## How it showed
 Two keys were called, and the league was restored from a backup within 8 s. The very same bytes then got a second roster for the same lives.
@@ -27,11 +27,15 @@ The client could take a new life whenever an answer is lost. That was not done: 
 
 ## A second reading
 A review finds that this holds for requests, but not for a life. A request could say when its life first asked. A copy could then answer `missed` if that is before its start or its last rewind, and it holds no call for it.
-The objection from L12 no longer holds, since no request overrides a later one of its key. **That is the fix left to try.** It changes the form of a request, and was not built.
+The objection from L12 no longer holds, since no request overrides a later one of its key. 
+
+Both were built with [the leases](../leases.md). An entry has `waited_ms`, and a copy that has not had the key since the life first asked answers `missed`, if that was before its start or its last rewind, or over 30 s ago.
+And a request may name one copy. Only that process ever takes it for new, and it keeps those nonces in memory, so no database can bring one back. Copies ask one another, so one address will do.
 
 ## Tests
 `a_request_from_before_a_copy_was_started_must_be_signed_anew` in `crates/league/tests/service/requests.rs`.
-`an_old_database_calls_no_life_that_has_been_called_before` and `a_request_is_good_once_though_the_database_goes_back_under_running_copies` in `known_issues.rs` are expected to fail.
+`an_old_database_calls_no_life_that_has_been_called_before` and `a_request_that_names_a_copy_is_good_once_though_the_database_goes_back` in `leases.rs`.
+`a_request_is_good_once_though_the_database_goes_back_under_running_copies` in `known_issues.rs`, whose request names no copy, is expected to fail.
 
 ## Cost
 A request that is on its way as a copy starts is made twice, and so is the first of a client whose clock is behind.

@@ -26,6 +26,9 @@ The rule that a paper with no news moves nobody at first kept an older record's 
 A review finds that this holds for a duel, and wherever the silent seats and the possible liars make a quorum. With fewer silent, the others could sign that they have ended and never endorsed a result.
 Records are not final today, so they don't prove that. **That is the fix left to try.** It changes what is signed, and was not built.
 
+It was looked at again with [the leases](../leases.md), and left, for two reasons. It would mend neither test below, nor the find: in each, the silent seats and the possible liars make a quorum.
+And the word can't be the league's to ask for. A process that writes a record does not know what an earlier life of its seat has endorsed, nor can it bind a later one. So only a seat that has had one life could give it, and the race's own rules would have to keep it from coming back.
+
 ## Tests
 `an_abandoned_race_is_rated_again_once_its_papers_are_back` and `a_restore_unrates_no_race_of_which_a_quorum_never_had_a_paper`, in `crates/league/tests/service`, are expected to fail.
 `a_restore_gives_a_duels_loser_no_win` and `nor_does_a_receipt_for_the_losers_record` guard against the two attempts.

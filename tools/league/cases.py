@@ -22,7 +22,7 @@ from functools import partial
 
 import psycopg2
 from aiohttp import web
-from rig import HERE, PROTOCOL, ZERO, Copy, Key, Line, Postgres, Race, Rig, compact, entry, identity, keys
+from rig import HERE, ZERO, Copy, Key, Line, Postgres, Race, Rig, compact, entry, identity, keys
 
 CASES, QUICK, ORDER = {}, "--hearing 0 --seconds 1".split(), list(range(8))
 ROOT = HERE.parent.parent
@@ -770,47 +770,39 @@ async def silent_database(rig):
         seen = receipt.get("state") or receipt["status"], (await copy.get("/health"))[0]
 
 
+async def by_leases(copies: list[Copy]) -> list[Copy]:
+    """The one that has the most players first."""
+    metrics = {it: (await it.get("/metrics"))[1] for it in copies}
+    return sorted(copies, key=lambda it: -int(re.findall(r"^league_leases (\d+)", metrics[it], re.M)[0]))
+
+
 @case
 async def paused_matcher(rig):
-    """A copy is paused as it reads the queue, and the others go on making races."""
-    pg, tickets = Postgres(rig), 10000
+    """The copy at which a pool waits is paused. The other goes on making races, of that pool's players too."""
+    pg, players = Postgres(rig), keys(8)
     # On its Unix socket the server has no limit on a write that is not read.
-    paused = await rig.copy("--rate", 100000, "--database", f"{pg.url()}?host={pg.data}")
-    # A queue of players whose builds keep them waiting, each with eight races behind it and an address of ordinary length.
-    pg.select(f"""INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires)
-                  SELECT unhex(lpad(to_hex(n), 64, '0')), '{"0" * 16}', 'Ann', '["' || n || '",{PROTOCOL}]', '{{}}',
-                  repeat('a', 150), 25, unhex('{"0123abcd" * 56}'), 0, 9e15 FROM generate_series(1, {tickets}) AS n""")
-    holder = "SELECT state, wait_event FROM pg_stat_activity WHERE wait_event = 'ClientWrite'"
-    # A copy reads the queue only for a player of its own.
-    rig.cleanups.append(asyncio.create_task(paused.queue(Key(), patience=300, build="alone")).cancel)
-    for tries in range(1, 201):
-        await asyncio.sleep(0.05 + tries * 0.0137 % 0.2)
-        paused.process.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(0.3)
-        if pg.select(holder) == [("active", "ClientWrite")]:
-            break
-        paused.process.send_signal(signal.SIGCONT)
-    else:
-        return print("no pause fell within the reading of the queue") or True
-    other, began = await rig.copy("--rate", 100000, "--database", pg.url()), time.time()
-    calls = await asyncio.gather(*(other.queue(key, patience=60) for key in keys(8)))
-    print(
-        f"pause {tries}, after {time.time() - began:.0f} s: the reader {pg.select(holder)}, called {sum(map(bool, calls))} of 8"
-    )
-    print("health of the other copy:", (await other.get("/health"))[0])
-    assert all(calls)
+    copies = [await rig.copy("--rate", 100000, "--database", f"{pg.url()}?host={pg.data}") for _ in range(2)]
+    await asyncio.gather(*(copies[0].queue(key, patience=1) for key in players[1:]))
+    paused, other = await by_leases(copies)
+    paused.process.send_signal(signal.SIGSTOP)
+    began = time.time()
+    calls = await asyncio.gather(*(other.queue(key, patience=60) for key in players))
+    print(f"after {time.time() - began:.0f} s, {sum(map(bool, calls))} of 8 are called")
+    assert all(calls) and await is_healthy(other)
 
 
 @case
 async def paused_caller(rig: Rig) -> None:
     """A copy is paused as it makes a race. Another makes races meanwhile, and soon has that copy's players too."""
     pg, stuck = Postgres(rig), keys(8)
-    paused, other = [await rig.copy("--rate", 100000, "--database", pg.url()) for _ in range(2)]
+    copies = [await rig.copy("--rate", 100000, "--database", pg.url()) for _ in range(2)]
     with closing(psycopg2.connect(pg.url())) as holder:
         holder.cursor().execute("LOCK TABLE races IN SHARE MODE")
-        rig.cleanups.append(asyncio.create_task(paused.race(stuck)).cancel)
+        asking = asyncio.create_task(copies[0].race(stuck))
         await until(lambda: pg.select("SELECT pid FROM pg_locks WHERE NOT granted"), "it makes no race")
+        paused, other = await by_leases(copies)
         paused.process.send_signal(signal.SIGSTOP)
+        asking.cancel()
         # Its threads may run on for a moment, and make the race.
         os.waitpid(paused.process.pid, os.WUNTRACED)
     await asyncio.wait_for(asyncio.gather(other.race(keys(8)), other.race(stuck)), 60)
@@ -832,8 +824,8 @@ async def held_rows(rig: Rig) -> None:
     assert await finish(await copy.race(stuck))
     waiting = [await copy.race(stuck), await copy.race(keys(8))]
     # It has waited longest, so it would be in every race.
-    pg.select(f"""INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires) VALUES
-        (unhex('{Key().hex}'), '{"0" * 16}', '', '{compact(["held", PROTOCOL])}', '{{}}', '', 25, '', 0, 9e15)""")
+    oldest = partial(copy.signed, Key(), "POST", "/v1/queue", entry(build="held"))
+    await oldest()
     # No time-out frees these. So a batch that waited for one would fail as a whole, however fast this machine is.
     with closing(psycopg2.connect(pg.url())) as holder:
         holder.cursor().execute("UPDATE tickets SET expires = expires; UPDATE players SET wins = wins")
@@ -841,8 +833,7 @@ async def held_rows(rig: Rig) -> None:
         asks = [partial(finish, it) for it in waiting]
         asks += [partial(copy.signed, key, "POST", "/v1/queue", entry(build="stuck")) for key in stuck[:4]]
         asks += [partial(copy.signed, key, "DELETE", "/v1/queue") for key in stuck[4:]]
-        # A copy reads the table only for a player of its own who has waited.
-        asks.append(partial(copy.queue, Key(), patience=300, build="alone"))
+        asks.append(oldest)
         blocked = f"SELECT query FROM pg_stat_activity WHERE {holder.info.backend_pid} = ANY (pg_blocking_pids(pid))"
         pestering = [asyncio.create_task(pester(it)) for it in asks]
         for _ in range(5):

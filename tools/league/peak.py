@@ -17,18 +17,22 @@ import time
 from collections import Counter, defaultdict
 from contextlib import suppress
 from pathlib import Path
+from signal import SIGCONT, SIGSTOP
 from typing import NamedTuple
 
 from rig import Copy, Postgres, Rig
 
-# A copy does one batch of each at a time, so their times show when more copies are needed.
-LANES = ("nonces", "entries", "matching", "posts", "filings")
+# A copy does only a few batches of each at a time, so their times show when more copies are needed.
+LANES = ("nonces", "entries", "matching", "filings")
 SEATS, REPORT_S = 8, 5
 THREADS = {"TOKIO_WORKER_THREADS": "5"}
 # How long the league may take to be normal, once it has a database again.
-BACK_WITHIN_S = {"promotion": 10, "outage": 30}
-DOWN_S = {"promotion": 0, "outage": 60}
-WATCHED_S = {"promotion": 25, "outage": 60}
+BACK_WITHIN_S = {"promotion": 10, "hang": 30, "kill": 5}
+DOWN_S = {"promotion": 0, "hang": 60, "kill": 0}
+WATCHED_S = {"promotion": 25, "hang": 60, "kill": 20}
+FLAGS = "--behind-proxy --outage=90 --pool-by-place --region=eu --region=us --region=asia"
+STATEMENTS = """SELECT left(regexp_replace(query, '\\s+', ' ', 'g'), 70), sum(calls), sum(total_exec_time), sum(wal_bytes)
+    FROM pg_stat_statements GROUP BY 1 ORDER BY 3 DESC"""
 
 
 class Span(NamedTuple):
@@ -76,22 +80,24 @@ async def costs(copies: list[Copy], servers: dict[str, Postgres], loads: list[in
     for name, server in servers.items():
         spent[f"{name}, ms"] = cpu_ms(int((server.data / "pg/postmaster.pid").read_text().split()[0]))
     spent["WAL, kB"] = float(servers["primary"].select("SELECT pg_current_wal_lsn() - '0/0'")[0][0]) / 1000
+    spent["statements"] = float(sum(it[1] for it in servers["primary"].select(STATEMENTS)))
+    spent["commits"] = float(servers["primary"].select("SELECT pg_snapshot_xmax(pg_current_snapshot())::text")[0][0])
     counts: Counter[str] = Counter()
     for copy in copies:
         text = (await copy.get("/metrics"))[1]
         for name, count in re.findall(
-            r'^league_(rated|requests(?=_total\{route="/v1/))_total\S* (\d+)', text, re.MULTILINE
+            r'^league_(rated|verified|requests(?=_total\{route="/v1/))_total\S* (\d+)', text, re.MULTILINE
         ):
             counts[name] += int(count)
         for work, seconds in re.findall(r'^league_database_seconds_sum\{work="(\w+)"\} (\S+)', text, re.MULTILINE):
             if work in LANES:
                 spent[f"{work}, ms"] = spent.get(f"{work}, ms", 0) + float(seconds) * 1000
-    return spent | {"requests": counts["requests"], "races": counts["rated"]}
+    return spent | {"verified": counts["verified"], "requests": counts["requests"], "races": counts["rated"]}
 
 
 def databases(rig: Rig, players: int) -> tuple[Postgres, Postgres]:
     settings = f"-c shared_buffers={max(128, players // 500)}MB -c max_wal_size=16GB -c autovacuum_naptime=10s"
-    settings += " -c wal_compression=lz4 -c checkpoint_timeout=15min"
+    settings += " -c wal_compression=lz4 -c checkpoint_timeout=15min -c shared_preload_libraries=pg_stat_statements"
     return Postgres(rig, settings + " -c wal_keep_size=1GB"), Postgres(rig, settings)
 
 
@@ -129,10 +135,11 @@ async def run(rig: Rig, options: argparse.Namespace) -> list[str]:
     league = ("--key", await rig.found(primary.url()), "--database")
     status, said = await rig.program(rig.binary, "league", "fill", "--players", options.players, *league, primary.url())
     assert status == 0, said
+    primary.select("CREATE EXTENSION pg_stat_statements")
     primary.select("VACUUM ANALYZE")
     await replicate(primary, standby)
     both = f"postgres://postgres@127.0.0.1:{primary.port},127.0.0.1:{standby.port}/postgres"
-    flags = ("--rate", 10_000_000, "--seconds", options.race, *league, both)
+    flags = ("--rate", 10_000_000, "--seconds", options.race, *options.flags.split(), *league, both)
     copies = [await rig.copy(*flags, env=THREADS) for _ in range(options.copies)]
     await until_ranked(copies, primary)
 
@@ -143,7 +150,7 @@ async def run(rig: Rig, options: argparse.Namespace) -> list[str]:
     rate, share = options.rate // options.loads, options.players // options.loads
     command = [rig.binary, "league", "load", f"--rate={rate}", f"--race={options.race}", f"--stay={options.stay}"]
     command += [f"--seconds={end - options.race}", f"--pages={options.pages // options.loads}"]
-    command += [f"--online={rate * SEATS * (options.race + 3)}", *(it.url for it in copies)]
+    command += [f"--online={rate * SEATS * (options.race + 3)}", *options.load_flags.split(), *(it.url for it in copies)]
     env, logs, loads = os.environ | THREADS, [], []
     for at in range(options.loads):
         logs.append(rig.work / f"load-{at}.log")
@@ -151,15 +158,25 @@ async def run(rig: Rig, options: argparse.Namespace) -> list[str]:
             its = [*command, f"--players={at * share}..{(at + 1) * share}"]
             loads.append(await asyncio.create_subprocess_exec(*its, stdout=log, stderr=log, env=env))
     rig.cleanups.append(lambda: stop(loads))
-    began, spent = time.monotonic(), []
+    began = time.monotonic()
+    spent: list[dict[str, float]] = []
     for second in (steady_from, steady_to):
         await asyncio.sleep(began + second - time.monotonic())
+        if not spent:
+            primary.select("SELECT pg_stat_statements_reset()")
         spent.append(await costs(copies, {"primary": primary, "standby": standby}, [it.pid for it in loads]))
+    statements = primary.select(STATEMENTS)[:12]
     if options.fault:
         await asyncio.sleep(1)
+    if options.fault == "promotion":
         primary.run("pg_ctl", "-m", "immediate", "stop")
-        await asyncio.sleep(DOWN_S[options.fault])
         assert not standby.run("pg_ctl", "promote"), "the standby is not promoted"
+    elif options.fault == "hang":
+        primary.signal(SIGSTOP)
+        await asyncio.sleep(DOWN_S[options.fault])
+        primary.signal(SIGCONT)
+    elif options.fault == "kill":
+        copies[0].kill()
     back_at = time.monotonic() - began
     is_wrong = [await it.wait() for it in loads] != [0] * len(loads)
 
@@ -174,6 +191,8 @@ async def run(rig: Rig, options: argparse.Namespace) -> list[str]:
     used = {name: it - spent[0][name] for name, it in spent[1].items()}
     races = max(1, used.pop("races"))
     print("For each race:", "; ".join(f"{name} {it / races:.2f}" for name, it in used.items()))
+    for text, calls, ms, wal in statements:
+        print(f"{float(ms) / races:7.3f} ms {float(wal) / races:6.0f} B {float(calls) / races:6.3f} times  {text}")
     steady = [it for second, it in seen.items() if steady_from < second <= steady_to]
     aims = {
         "every answer is right": not is_wrong,
@@ -184,7 +203,7 @@ async def run(rig: Rig, options: argparse.Namespace) -> list[str]:
     if options.fault:
         took = max((second for second, it in seen.items() if not it.is_normal()), default=back_at) - back_at
         print(
-            f"The standby was promoted at {back_at:.0f} s, and the last span that is not normal ends {took:.0f} s later"
+            f"The fault ended at {back_at:.0f} s, and the last span that is not normal ends {took:.0f} s later"
         )
         aims[f"it is normal within {BACK_WITHIN_S[options.fault]} s"] = took <= BACK_WITHIN_S[options.fault]
     return [aim for aim, is_met in aims.items() if not is_met]
@@ -204,7 +223,9 @@ async def main() -> bool:
         ("loads", 4, "processes that share the load"),
     ]:
         parser.add_argument(f"--{name}", type=int, default=default, help=meaning)
-    parser.add_argument("--fault", choices=DOWN_S, help="then crash the primary, and promote at once or in a minute")
+    parser.add_argument("--flags", default=FLAGS, help="of each copy")
+    parser.add_argument("--load-flags", default="--http2=4", help="of each load")
+    parser.add_argument("--fault", choices=DOWN_S, help="then crash the primary, hang it for a minute, or kill a copy")
     options = parser.parse_args()
     async with Rig(options.skidline) as rig:
         missed = await run(rig, options)

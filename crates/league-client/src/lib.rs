@@ -19,6 +19,7 @@ mod platform;
 mod pouch;
 mod public;
 mod receipts;
+mod routes;
 #[cfg(not(target_arch = "wasm32"))]
 mod saved;
 mod seeking;
@@ -39,11 +40,10 @@ pub use messages::{
 };
 pub use pause::Pause;
 pub use platform::http_client;
-pub use pouch::WAIT_FOR_A_RIDE;
 pub use public::{KeptPaper, Leaderboard, PaperKind, Placing, PlayerPage, RacePage, Standing};
 pub use receipts::{CHECK_EVERY, Doubted, RECENT, Receipts};
 #[cfg(not(target_arch = "wasm32"))]
 pub use saved::{Paper, save_call, save_call_again, save_link};
 pub use seeking::{Seeker, Step};
-pub use signing::{Credentials, Sealed, Signed, unix_ms};
+pub use signing::{COPY_HEADER, CopyName, Credentials, HOME_HEADER, Sealed, Signed, unix_ms};
 pub use timing::round_trip_to;

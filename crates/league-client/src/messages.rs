@@ -106,6 +106,10 @@ pub struct Entry {
     /// The life of the process that will race. Asking again with the same one is the same entry.
     #[schema(value_type = String)]
     pub life: Life,
+    /// How long ago this life first asked, which is 0 the first time. The [`Client`](crate::Client) fills it in.
+    /// A league that may have called it since, and has lost the record of that, then answers `missed`.
+    #[serde(default)]
+    pub waited_ms: Option<u32>,
     /// The game's build. Only players with the same one meet.
     pub build: String,
     /// It must be the league's.

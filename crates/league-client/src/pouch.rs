@@ -3,38 +3,32 @@
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use skidline_sync::{Bytes, Summary};
-use tokio::sync::watch;
+use skidline_sync::{Bytes, Life, Summary};
 
 use crate::platform::Instant;
-use crate::{Done, Entry, Errands, HandedIn, MOST_RECEIPTS, Reached, Report, Signed};
+use crate::{Done, Entry, Errands, MOST_RECEIPTS, Reached, Report};
 
-/// How long a result or a report waits, before it is sent by itself.
-pub const WAIT_FOR_A_RIDE: Duration = Duration::from_secs(10);
+/// How long a report waits, before it is sent by itself.
+const WAIT_FOR_A_RIDE: Duration = Duration::from_secs(10);
+/// While one life goes on asking. So the request that fetches its call seldom waits for the league's database.
+const BOOKS_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Pouch {
-    contents: Mutex<Contents>,
-    /// Whether the result still waits.
-    waits: watch::Sender<bool>,
-}
+pub struct Pouch(Mutex<Contents>);
 
 #[derive(Default)]
 struct Contents {
     region: Option<String>,
-    /// The race whose result may wait.
-    may_wait: Option<String>,
+    /// The life that asks for a race, and since when.
+    life: Option<(Life, Instant)>,
     is_leaving: bool,
-    result: Option<HandedIn>,
-    /// With the result that it is for, until it is fetched.
-    receipt: Option<(String, Signed)>,
     /// With when it is to go by itself.
     report: Option<(Report, Instant)>,
     books: Vec<Bytes<8>>,
-    /// How many receipts had been kept when those were listed.
+    /// When those last rode on a request of this life.
+    asked_at: Option<Instant>,
+    /// How many receipts had been kept when they were listed.
     receipts: u64,
-    /// When they are to be checked.
-    check_at: Option<Instant>,
     heard: Option<Heard>,
 }
 
@@ -53,59 +47,21 @@ pub struct Packed {
 }
 
 impl Pouch {
-    /// The request that anything could ride on is going now, so nothing more waits for it.
-    pub fn is_queueing(&self, entry: &Entry) {
+    /// Gives the entry's [`waited_ms`](Entry::waited_ms).
+    pub fn is_queueing(&self, entry: &Entry) -> u32 {
         let it = &mut *self.lock();
         it.region = entry.home().map(String::from);
-        it.may_wait = None;
-    }
-
-    /// The first seat's result never waits, so that a race is counted as soon as it ends.
-    pub fn is_called(&self, race: String, seat: usize) {
-        self.lock().may_wait = (seat > 0).then_some(race);
+        if let Some((_, since)) = it.life.filter(|it| it.0 == entry.life) {
+            return since.elapsed().as_millis().clamp(1, u32::MAX.into()) as u32;
+        }
+        (it.life, it.asked_at) = (Some((entry.life, Instant::now())), None);
+        0
     }
 
     pub fn leave(&self) {
         let it = &mut *self.lock();
         it.is_leaving = true;
-        self.waits.send_replace(false);
         it.report.iter_mut().for_each(|it| it.1 = Instant::now());
-    }
-
-    pub async fn while_the_result_waits(&self) {
-        let _the_sender_is_here = self.waits.subscribe().wait_for(|it| !it).await.is_ok();
-    }
-
-    /// Whoever waits with a result checks no receipts meanwhile. So it goes once they are due, and the check rides with it.
-    pub fn longest_wait(&self) -> Duration {
-        let left = self.lock().check_at.map(|it| it.saturating_duration_since(Instant::now()));
-        left.map_or(WAIT_FOR_A_RIDE, |it| it.min(WAIT_FOR_A_RIDE))
-    }
-
-    /// Says whether it may wait, which it may once.
-    pub fn add_result(&self, race: &str, file: &[u8]) -> bool {
-        let it = &mut *self.lock();
-        let (Some(race), Ok(file)) = (it.may_wait.take_if(|it| it == race), str::from_utf8(file))
-        else {
-            return false;
-        };
-        it.result = Some(HandedIn { race, file: file.into() });
-        self.waits.send_replace(!it.is_leaving);
-        true
-    }
-
-    pub fn has_result(&self, file: &[u8]) -> bool {
-        self.lock().result.as_ref().is_some_and(|it| it.file.as_bytes() == file)
-    }
-
-    /// Has the result go by its own route.
-    pub fn drop_result(&self) {
-        self.lock().result = None;
-        self.waits.send_replace(false);
-    }
-
-    pub fn take_receipt(&self, file: &[u8]) -> Option<Signed> {
-        self.lock().receipt.take_if(|it| it.0.as_bytes() == file).map(|it| it.1)
     }
 
     pub fn add_report(&self, race: &str, summary: Summary) {
@@ -126,10 +82,10 @@ impl Pouch {
         it.report.as_mut().filter(|it| it.1 <= now).map(|it| it.1 = now + WAIT_FOR_A_RIDE).is_some()
     }
 
-    pub fn ask_about(&self, books: Vec<Bytes<8>>, receipts: u64, check_at: Instant) {
+    pub fn ask_about(&self, books: Vec<Bytes<8>>, receipts: u64) {
         let it = &mut *self.lock();
         it.books = if books.len() <= MOST_RECEIPTS { books } else { Vec::new() };
-        (it.receipts, it.check_at) = (receipts, Some(check_at));
+        it.receipts = receipts;
     }
 
     pub fn take_heard(&self) -> Option<Heard> {
@@ -137,29 +93,27 @@ impl Pouch {
     }
 
     pub fn pack(&self, greets: bool) -> Packed {
-        let it = &mut *self.lock();
-        let errands = Errands {
-            result: it.result.clone(),
+        let (it, at) = (&mut *self.lock(), Instant::now());
+        let mut errands = Errands {
             report: it.report.as_ref().map(|it| it.0.clone()),
-            books: it.books.clone(),
             greets,
+            ..Errands::default()
         };
-        Packed { errands, receipts: it.receipts, at: Instant::now() }
+        if it.asked_at.is_none_or(|it| at >= it + BOOKS_EVERY) {
+            (errands.books, it.asked_at) = (it.books.clone(), Some(at));
+        }
+        Packed { errands, receipts: it.receipts, at }
     }
 
     pub fn unpack(&self, Packed { errands, receipts, at }: Packed, done: Done) {
         let it = &mut *self.lock();
         it.report.take_if(|it| Some(&it.0) == errands.report.as_ref());
-        if let Some(sent) = it.result.take_if(|it| Some(&*it) == errands.result.as_ref()) {
-            it.receipt = done.receipt.map(|it| (sent.file, it));
-            self.waits.send_replace(false);
-        }
         if let Some(reached) = done.reached {
             it.heard = Some(Heard { reached, receipts, at });
         }
     }
 
     fn lock(&self) -> MutexGuard<'_, Contents> {
-        self.contents.lock().expect("nothing panics while it is held")
+        self.0.lock().expect("nothing panics while it is held")
     }
 }

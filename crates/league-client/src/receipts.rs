@@ -95,7 +95,7 @@ impl<K: Ord + Clone> Receipts<K> {
             (self.check_at, self.retry) = (Instant::now() + wait, retry);
             doubted = checked.map(|it| it.0);
         }
-        client.pouch.ask_about(books(self.kept.values()), self.count, self.check_at);
+        client.pouch.ask_about(books(self.kept.values()), self.count);
         doubted
     }
 

@@ -18,21 +18,43 @@ pub fn unix_ms() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as i64)
 }
 
-/// The value of the `Authorization` header: `Skidline KEY.TIME.NONCE.SIGNATURE`.
+/// One process of a league's service. It draws its name as it starts.
+pub type CopyName = Bytes<8>;
+
+/// The header in which a copy gives its own name.
+pub const COPY_HEADER: &str = "skidline-copy";
+/// The header that names the copy at which a player waits. Its next requests should name that.
+pub const HOME_HEADER: &str = "skidline-home";
+
+/// The value of the `Authorization` header: `Skidline KEY.TIME.NONCE.SIGNATURE`, and then perhaps `.COPY`.
 #[derive(Clone, Debug)]
 pub struct Credentials {
     pub key: PublicKey,
     /// In milliseconds of Unix time, by the league's clock.
     pub time: i64,
     pub nonce: Bytes<8>,
+    /// The only copy that may take the request for new. It then needs no database to be good just once.
+    pub copy: Option<CopyName>,
     signature: Signature,
 }
 
 impl Credentials {
     /// Signs one request to the league whose key is `league`. `target` is such as `POST /v1/queue`.
     pub fn sign(key: &SecretKey, league: &PublicKey, time: i64, target: &str, body: &[u8]) -> Self {
+        Credentials::sign_for(None, key, league, time, target, body)
+    }
+
+    /// The same, and it names a `copy`.
+    pub fn sign_for(
+        copy: Option<CopyName>,
+        key: &SecretKey,
+        league: &PublicKey,
+        time: i64,
+        target: &str,
+        body: &[u8],
+    ) -> Self {
         let (nonce, signature) = (fresh_life(), Signature::default());
-        let unsigned = Credentials { key: key.public(), time, nonce, signature };
+        let unsigned = Credentials { key: key.public(), time, nonce, copy, signature };
         Credentials { signature: key.sign(&unsigned.message(league, target, body)), ..unsigned }
     }
 
@@ -42,15 +64,20 @@ impl Credentials {
     }
 
     fn message(&self, league: &PublicKey, target: &str, body: &[u8]) -> Vec<u8> {
-        let Credentials { time, nonce, .. } = self;
-        let head = format!("skidline league request\n{league}\n{target}\n{time}\n{nonce}\n");
+        let (Credentials { time, nonce, .. }, copy) = (self, self.suffix());
+        let head = format!("skidline league request\n{league}\n{target}\n{time}\n{nonce}{copy}\n");
         [head.as_bytes(), body].concat()
+    }
+
+    fn suffix(&self) -> String {
+        self.copy.map_or_else(String::new, |it| format!(".{it}"))
     }
 }
 
 impl fmt::Display for Credentials {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Skidline {}.{}.{}.{}", self.key, self.time, self.nonce, self.signature)
+        let Credentials { key, time, nonce, signature, .. } = self;
+        write!(f, "Skidline {key}.{time}.{nonce}.{signature}{}", self.suffix())
     }
 }
 
@@ -59,12 +86,13 @@ impl FromStr for Credentials {
 
     fn from_str(header: &str) -> Result<Credentials, ()> {
         let read = || {
-            let mut parts = header.strip_prefix("Skidline ")?.splitn(4, '.');
+            let mut parts = header.strip_prefix("Skidline ")?.splitn(5, '.');
             Some(Credentials {
                 key: parts.next()?.parse().ok()?,
                 time: parts.next()?.parse().ok()?,
                 nonce: parts.next()?.parse().ok()?,
                 signature: parts.next()?.parse().ok()?,
+                copy: parts.next().map(str::parse).transpose().ok()?,
             })
         };
         read().ok_or(())
@@ -101,10 +129,10 @@ impl Signed {
 
 /// By the rules of a race, which also refuse a key that anyone could sign for.
 fn is_signed(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+    let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
     let is_usable = curve25519_dalek::edwards::CompressedEdwardsY(key.0)
         .decompress()
         .is_some_and(|point| !point.is_small_order());
-    let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
     is_usable
         && ed25519_zebra::VerificationKey::try_from(key.0)
             .is_ok_and(|key| key.verify(&signature, message).is_ok())

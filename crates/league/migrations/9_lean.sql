@@ -5,7 +5,7 @@
 -- PostgreSQL: LOCK TABLE league IN EXCLUSIVE MODE;
 -- Nor may one write behind this. It is the order in which they take their locks, or it could deadlock with one.
 -- PostgreSQL: SELECT pg_advisory_xact_lock(126905166856194);
--- PostgreSQL: LOCK TABLE tickets, races, calls, players, papers, placings, handouts, nonces, names;
+-- PostgreSQL: LOCK TABLE tickets, races, calls, players, papers, placings, handouts, nonces, names, lives;
 
 -- As SQLite has them. The last is only for this file.
 -- PostgreSQL: CREATE FUNCTION unhex(TEXT) RETURNS BYTEA IMMUTABLE LANGUAGE SQL AS $$ SELECT decode($1, 'hex') $$;
@@ -125,33 +125,39 @@ DROP TABLE fat_papers;
 DROP INDEX waiting;
 ALTER TABLE tickets RENAME TO fat_tickets;
 CREATE TABLE tickets (
-    key BYTEA CONSTRAINT ticket PRIMARY KEY,
-    life TEXT NOT NULL,
-    race TEXT COLLATE "C",
-    seat SMALLINT NOT NULL DEFAULT 0,
+    turn BIGINT NOT NULL DEFAULT 0,
+    calls BIGINT NOT NULL DEFAULT 0,
     signed_at BIGINT NOT NULL DEFAULT 0,
     held_until BIGINT NOT NULL DEFAULT 0,
     expires BIGINT NOT NULL,
-    since BIGINT,
-    rating DOUBLE PRECISION,
-    name TEXT,
-    mode TEXT NOT NULL DEFAULT 'main',
-    build TEXT,
-    delays TEXT,
-    address TEXT,
-    met BYTEA,
-    origin TEXT NOT NULL DEFAULT '00000000',
-    only_via TEXT,
-    goes_far SMALLINT NOT NULL DEFAULT 0,
-    party TEXT NOT NULL DEFAULT 'null'
+    seat SMALLINT NOT NULL DEFAULT 0,
+    life TEXT NOT NULL,
+    race TEXT COLLATE "C" NOT NULL,
+    lives BYTEA NOT NULL,
+    holder TEXT NOT NULL DEFAULT '0000000000000000',
+    key BYTEA CONSTRAINT ticket PRIMARY KEY
 );
 -- PostgreSQL: ALTER TABLE tickets SET (fillfactor = 70);
-INSERT INTO tickets (key, life, race, seat, signed_at, held_until, expires)
-SELECT unhex(key), life, race, strpos(substr(roster, strpos(roster, '"keys":[')), key) / 67, fat_tickets.since, held_until, expires
+INSERT INTO tickets (key, life, race, seat, signed_at, held_until, expires, lives)
+SELECT unhex(key), life, race, strpos(substr(roster, strpos(roster, '"keys":[')), key) / 67, fat_tickets.since, held_until, expires, unhex('')
 FROM fat_tickets JOIN fat_races ON id = race;
-INSERT INTO tickets (key, life, race, signed_at, expires) SELECT unhex(key), life, race, held_until, expires FROM fat_tickets WHERE race = '';
+INSERT INTO tickets (key, life, race, signed_at, expires, lives)
+SELECT unhex(key), life, race, held_until, expires, unhex('') FROM fat_tickets WHERE race = '';
 DROP TABLE fat_tickets;
-CREATE INDEX waiting ON tickets (since) WHERE since IS NOT NULL;
+-- Those lives are of processes of an earlier protocol, which can't queue.
+DROP TABLE lives;
+
+-- See `Term`.
+CREATE TABLE copies (
+    id TEXT COLLATE "C" PRIMARY KEY,
+    name TEXT NOT NULL,
+    address TEXT NOT NULL,
+    beat BIGINT NOT NULL,
+    heir TEXT NOT NULL,
+    outage_ms BIGINT NOT NULL,
+    hold_ms BIGINT NOT NULL,
+    saved_until BIGINT NOT NULL
+);
 
 ALTER TABLE calls RENAME TO fat_calls;
 CREATE TABLE calls (
@@ -188,6 +194,9 @@ CREATE TABLE builds (name TEXT PRIMARY KEY, closed TEXT);
 
 -- Every release reads that column on each new connection. So an older copy that had none open as this began gets none.
 ALTER TABLE league RENAME COLUMN key TO owner;
+
+-- The races whose names come before this may have been archived.
+ALTER TABLE league ADD COLUMN archived TEXT NOT NULL DEFAULT '';
 
 -- No paper could be handed in while this ran.
 UPDATE league SET down_until = up_at WHERE down_until < up_at;

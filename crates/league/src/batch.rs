@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::database::{Database, Servers};
+use crate::database::{Absence, Database, Servers};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 
@@ -21,12 +21,7 @@ const BACKLOG: usize = 20_000;
 /// Batches and chores have threads of their own. Among thousands of requests, each of their round trips would wait its turn.
 pub static BACK_ROOM: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
-    builder
-        .worker_threads(3)
-        .thread_name("back-room")
-        .enable_all()
-        .build()
-        .expect("threads can be started")
+    builder.thread_name("back-room").enable_all().build().expect("threads can be started")
 });
 
 /// So many are enough to find out that the database is back.
@@ -39,6 +34,7 @@ pub struct Batcher<Q, A> {
     sender: mpsc::Sender<Asked<Q, A>>,
     has_failed: Arc<AtomicBool>,
     servers: Servers,
+    absence: Absence,
 }
 
 type Asked<Q, A> = ((Q, oneshot::Sender<A>), By);
@@ -56,14 +52,25 @@ pub enum By {
 /// How one kind of request is batched.
 pub struct Lane {
     pub name: &'static str,
-    /// The least time from the start of one batch to that of the next.
+    /// The least time from the start of one batch to that of the next. After a small one it is less, so a lone player hardly waits.
     pub pace_ms: u64,
     pub most: usize,
 }
 
 impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
     /// `work` gives an answer to each question, in order.
-    pub fn new<F: Future<Output = Result<Vec<A>>> + Send>(
+    pub fn new<F: Future<Output = Result<Vec<A>>> + Send + 'static>(
+        lane: Lane,
+        database: &Database,
+        metrics: &Metrics,
+        work: impl Fn(Database, Vec<Q>) -> F + Send + 'static,
+    ) -> Self {
+        Batcher::wide(1, lane, database, metrics, work)
+    }
+
+    /// The same, with up to `width` batches at the database at once.
+    pub fn wide<F: Future<Output = Result<Vec<A>>> + Send + 'static>(
+        width: usize,
         lane: Lane,
         database: &Database,
         metrics: &Metrics,
@@ -71,34 +78,48 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
     ) -> Self {
         let (sender, mut receiver) = mpsc::channel::<Asked<Q, A>>(BACKLOG);
         let (database, metrics) = (database.clone(), metrics.clone());
-        let has_failed = Arc::<AtomicBool>::default();
-        let batcher =
-            Batcher { sender, has_failed: has_failed.clone(), servers: database.servers.clone() };
+        let (has_failed, Database { servers, absence, .. }) =
+            (Arc::<AtomicBool>::default(), database.clone());
+        let batcher = Batcher { sender, has_failed: has_failed.clone(), servers, absence };
         BACK_ROOM.spawn(async move {
-            let mut batch = Vec::new();
-            while receiver.recv_many(&mut batch, lane.most).await > 0 {
-                let (began, is_full) = (Instant::now(), batch.len() == lane.most);
+            let (places, mut batch) =
+                (Arc::new(Semaphore::new(database.at_once(width))), Vec::new());
+            while let Ok(place) = places.clone().acquire_owned().await
+                && receiver.recv_many(&mut batch, lane.most).await > 0
+            {
+                let (began, size) = (Instant::now(), batch.len());
                 let [has_a_player, has_a_check] =
                     [By::Player, By::Check].map(|by| batch.iter().any(|it| it.1 == by));
                 let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).map(|it| it.0).unzip();
-                let work = database.unless_it_moves(work(database.clone(), questions));
-                let answers = metrics.timed(lane.name, work).await;
-                has_failed.store(answers.is_none(), Relaxed);
-                if answers.is_none() {
-                    database.servers.handle_failure(has_a_player.then_some(began.into_std()));
-                    if has_a_check {
-                        database.servers.handle_failed_check();
+                let work = work(database.clone(), questions);
+                let (database, metrics, has_failed) =
+                    (database.clone(), metrics.clone(), has_failed.clone());
+                tokio::spawn(async move {
+                    let answers = metrics.timed(lane.name, database.unless_it_moves(work)).await;
+                    has_failed.store(answers.is_none(), Relaxed);
+                    if answers.is_none() {
+                        database.servers.handle_failure(has_a_player.then_some(began.into_std()));
+                        if has_a_check {
+                            database.servers.handle_failed_check();
+                        }
                     }
-                }
-                for (asker, answer) in askers.into_iter().zip(answers.unwrap_or_default()) {
-                    let _hung_up = asker.send(answer);
-                }
-                if !is_full {
-                    sleep_until(began + Duration::from_millis(lane.pace_ms)).await;
+                    for (asker, answer) in askers.into_iter().zip(answers.unwrap_or_default()) {
+                        let _hung_up = asker.send(answer);
+                    }
+                    drop(place);
+                });
+                if size < lane.most {
+                    let pace = Duration::from_millis(lane.pace_ms) * size.min(8) as u32 / 8;
+                    sleep_until(began + pace).await;
                 }
             }
         });
         batcher
+    }
+
+    /// Whether it is halfway to being swamped.
+    pub fn is_pressed(&self) -> bool {
+        BACKLOG - self.sender.capacity() >= BACKLOG / 4
     }
 
     /// Whether one more question would most likely be refused, now or after its wait.
@@ -109,10 +130,14 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
 
     /// The answer for one whose question is given up.
     pub fn turn_away(&self, by: By) -> Refusal {
+        if by == By::Check {
+            self.servers.handle_failed_check();
+        }
         if by == By::Player { self.servers.turn_away() } else { Refusal::Unavailable }
     }
 
     /// For work that nobody waits for, and that may be lost.
+    #[cfg(test)]
     pub fn tell(&self, question: Q) {
         let _backlog_is_full = self.sender.try_send(((question, oneshot::channel().0), By::League));
     }
@@ -124,23 +149,13 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
 
     pub async fn ask_by(&self, by: By, question: Q) -> Result<A, Refusal> {
         let (asker, answer) = oneshot::channel();
-        if self.sender.try_send(((question, asker), by)).is_err() {
+        if self.absence.is_away() || self.sender.try_send(((question, asker), by)).is_err() {
             return Err(self.turn_away(by));
         }
-        answer.await.or(Err(Refusal::Unavailable))
-    }
-}
-
-impl<Q: Clone + Send + 'static, A: Send + 'static> Batcher<Q, Option<A>> {
-    /// For work that gives no answer while another copy holds its rows. It asks again with each batch, so that only it waits.
-    pub async fn insist(&self, question: Q) -> Result<A, Refusal> {
-        let mut held_since = None;
-        loop {
-            if let Some(answer) = self.ask(question.clone()).await? {
-                return Ok(answer);
-            } else if held_since.get_or_insert_with(Instant::now).elapsed() > HELD_AT_MOST {
-                return Err(Refusal::Unavailable);
-            }
+        tokio::select! {
+            biased;
+            answer = answer => answer.or(Err(Refusal::Unavailable)),
+            () = self.absence.until(true) => Err(self.turn_away(by)),
         }
     }
 }

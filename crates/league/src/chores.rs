@@ -8,18 +8,25 @@ use anyhow::Result;
 use serde_json::Value;
 use skidline_league_client::unix_ms;
 use tokio::sync::Mutex;
+use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
 use crate::tables::{Name, Player, Race};
-use crate::{League, http, queue, uptime};
+use crate::{League, copies, http, queue, uptime};
 
 /// The low bits of a key's first two bytes. The keys that differ only from there on are one in 1,024.
 const SLICE: u16 = 63;
 
 pub async fn run(league: Arc<League>) -> Infallible {
+    // Apart, so that none of them waits for a core that another has.
+    let mut apart = JoinSet::new();
+    apart.spawn(queue::keep_calling(league.clone()));
+    apart.spawn(queue::keep_saving(league.clone()));
+    apart.spawn(copies::keep_in_touch(league.clone()));
     let (league, last_named) = (&*league, Mutex::default());
     tokio::select! {
-        never = every(100, league, "matching", || queue::make_races(league)) => never,
+        ended = apart.join_next() => panic!("a chore has ended: {ended:?}"),
+        never = every(100, league, "handouts", || league.save_handouts()) => never,
         // By itself too, so that a long round of hearings leaves no gap.
         never = every(1000, league, "uptime", || async { note_uptime(league).await.map(drop) }) => never,
         never = every(1000, league, "hearings", || close_hearings(league)) => never,
@@ -67,8 +74,8 @@ async fn review_hearings(league: &League) -> Result<()> {
     let Some(failed) = league.database.servers.to_review() else { return Ok(()) };
     let began = Instant::now();
     let outage = uptime::date(failed.start)..uptime::date(failed.end);
-    uptime::note_outage(&league.database, outage.end).await?;
-    if league.counter.review_hearings(&league.database, outage).await? {
+    let is_noted = uptime::note_outage(&league.database, outage.end).await?;
+    if league.counter.review_hearings(&league.database, outage).await? && is_noted {
         league.database.servers.handle_review(failed, began);
     }
     Ok(())
@@ -84,14 +91,10 @@ async fn sweep(league: &League) -> Result<()> {
     let sql =
         "DELETE FROM nonces WHERE time < $1 AND time < (SELECT MIN(time) FROM nonces) + 10000";
     turn.run(sql, [(now - http::NONCES_KEPT_MS).into()]).await?;
-    let sql = "DELETE FROM calls WHERE race < $1";
+    let sql = "DELETE FROM calls WHERE race = ANY (ARRAY(SELECT race FROM calls WHERE race < $1 ORDER BY race LIMIT 50000))";
     turn.run(sql, [Race::id_at(now - 2 * queue::CALL_KEPT_MS).into()]).await?;
-    for table in ["handouts", "lives"] {
-        let sql = format!(
-            "DELETE FROM {table} WHERE race = ANY (ARRAY(SELECT race FROM {table} WHERE race < $1 ORDER BY race LIMIT 100000))"
-        );
-        turn.run(&sql, [Race::id_at(now - queue::HANDOUT_KEPT_MS).into()]).await?;
-    }
+    let sql = "DELETE FROM handouts WHERE race = ANY (ARRAY(SELECT race FROM handouts WHERE race < $1 ORDER BY race LIMIT 100000))";
+    turn.run(sql, [Race::id_at(now - queue::HANDOUT_KEPT_MS).into()]).await?;
     turn.commit().await
 }
 
@@ -108,20 +111,11 @@ async fn list_names(league: &League, after: &Mutex<String>) -> Result<()> {
     Ok(())
 }
 
-/// Those that waited have addresses, and go at once. No index says when the rest expire, so it looks through a few of them.
-/// It is in no transaction, since their players may come back.
+/// No index says when they expire, so it looks through a few of them. It is in no transaction, since their players may come back.
 async fn sweep_tickets(league: &League, now: i64) -> Result<()> {
-    let sql = |which| {
-        format!(
-            "DELETE FROM tickets WHERE key = ANY (ARRAY(
-            SELECT key FROM tickets WHERE {which} AND expires < $1 LIMIT 20000 FOR UPDATE SKIP LOCKED))"
-        )
-    };
-    let mut connection = league.database.connect().await?;
-    connection.run(&sql("since IS NOT NULL"), [now.into()]).await?;
+    let sql = "DELETE FROM tickets WHERE key = ANY (ARRAY(SELECT key FROM tickets
+        WHERE key BETWEEN unhex($2) AND unhex($3) AND expires < $1 LIMIT 20000 FOR UPDATE SKIP LOCKED))";
     let first = fastrand::u16(..) & !SLICE;
     let [from, to] = [format!("{first:04x}"), format!("{:04x}{:f<60}", first | SLICE, "")];
-    connection
-        .run(&sql("key BETWEEN unhex($2) AND unhex($3)"), [now.into(), from.into(), to.into()])
-        .await
+    league.database.connect().await?.run(sql, [now.into(), from.into(), to.into()]).await
 }

@@ -2,6 +2,7 @@
 
 mod book;
 mod copies;
+mod gathering;
 mod ledger;
 mod probe;
 mod verdict;
@@ -18,8 +19,9 @@ use skidline_sync::{Abandonment, Bytes, LateProof, PublicKey, RaceResult, Roster
 use tokio::sync::{Mutex as Turns, OwnedSemaphorePermit, Semaphore};
 
 use crate::Settings;
-use crate::batch::{Batcher, HELD_AT_MOST, Lane};
-use crate::database::{Database, list};
+use crate::batch::{Batcher, By, HELD_AT_MOST, Lane};
+use crate::database::{Absence, Database, list};
+use crate::leases::{Known, Leases};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 use crate::tables::{Paper, Race};
@@ -33,8 +35,26 @@ pub use verdict::Gist;
 /// How often a filing finds its rows taken, at least, before its player is turned away.
 const FEWEST_TRIES: u32 = 8;
 
-/// One race as this copy last filed it, for as long as requests about it keep coming.
-type Desk = Turns<Option<Race>>;
+/// Where the requests about one race meet, for as long as they keep coming.
+#[derive(Default)]
+struct Desk {
+    bundles: Mutex<Vec<Arc<gathering::Bundle>>>,
+    /// The race as this copy last filed it.
+    filed: Turns<Option<Race>>,
+}
+
+/// A seat of a race. Only its roster and its names are sure to be up to date.
+#[derive(Clone)]
+pub struct Seated {
+    pub race: Arc<Race>,
+    keys: Arc<[PublicKey]>,
+    seat: usize,
+    /// The batch of the backlog that has its call, or 0.
+    owed: u64,
+    has_result: bool,
+    /// It has just been read from the database.
+    is_fresh: bool,
+}
 
 pub struct Counter {
     pub probe: Probe,
@@ -47,26 +67,37 @@ pub struct Counter {
     books: Batcher<Vec<Bytes<8>>, Reached>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
     verifiers: Arc<Semaphore>,
+    leases: Arc<Leases>,
+    absence: Absence,
+    /// These two bound what waits for the database to be back.
+    kept: Semaphore,
+    catching_up: Semaphore,
     metrics: Metrics,
 }
 
 impl Counter {
-    pub fn new(settings: &Settings, database: &Database, metrics: &Metrics) -> Counter {
+    pub fn new(
+        settings: &Settings,
+        leases: &Arc<Leases>,
+        database: &Database,
+        metrics: &Metrics,
+    ) -> Counter {
         let lookups = Lane { name: "lookups", pace_ms: 15, most: 1000 };
-        let filings = Lane { name: "filings", pace_ms: 40, most: 400 };
+        let filings = Lane { name: "filings", pace_ms: 20, most: 200 };
         let long_races = Lane { name: "long races", pace_ms: 0, most: 1 };
         let (hearing_ms, its) = (settings.hearing_ms(), metrics.clone());
         let (books, book) =
             (Lane { name: "books", pace_ms: 50, most: 5000 }, book::Book::default());
+        let room = leases.room.clone();
         let file = move |database, filings| {
-            ledger::file(database, filings, hearing_ms, book.clone(), its.clone())
+            ledger::file(database, filings, hearing_ms, (book.clone(), room.clone()), its.clone())
         };
         let covers = book::Book::default();
         let look_at_books = move |database, lists| book::look_up(database, lists, covers.clone());
         Counter {
             probe: Probe::new(database, metrics),
-            lookups: Batcher::new(lookups, database, metrics, look_up),
-            filings: Batcher::new(filings, database, metrics, file),
+            lookups: Batcher::wide(2, lookups, database, metrics, look_up),
+            filings: Batcher::wide(3, filings, database, metrics, file),
             long_races: Batcher::new(long_races, database, metrics, long::read),
             drafter: Arc::new(Semaphore::new(1)),
             hearing_ms,
@@ -75,27 +106,55 @@ impl Counter {
             verifiers: Arc::new(Semaphore::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
             )),
+            leases: leases.clone(),
+            absence: database.absence.clone(),
+            kept: Semaphore::new(gathering::MOST_KEPT),
+            catching_up: Semaphore::new(gathering::CATCHING_UP),
             metrics: metrics.clone(),
         }
     }
 
-    /// The race, if there is one, and the seat that `key` has in it.
-    pub async fn seat_in(&self, id: &str, key: &PublicKey) -> Result<(Race, usize), Refusal> {
-        let race = self.lookups.ask(id.into()).await?.ok_or(Refusal::Unknown("race"))?;
-        seat_of(&race, key).map(|seat| (race, seat))
+    /// What to answer if the database lacks this race. Ask before looking.
+    pub fn if_absent(&self, id: &str) -> Refusal {
+        if self.leases.copies.may_owe(id) { Refusal::Unavailable } else { Refusal::Unknown("race") }
     }
 
-    /// A race's eight results come together. They take turns, so that only those with a new signature are verified.
-    ///
-    /// It gives the race too, as it then is.
+    async fn look_up(&self, by: By, id: &str) -> Result<Race, Refusal> {
+        let if_absent = self.if_absent(id);
+        self.lookups.ask_by(by, id.into()).await?.ok_or_else(|| match if_absent {
+            Refusal::Unavailable => self.lookups.turn_away(by),
+            unknown => unknown,
+        })
+    }
+
+    /// The race as the database has it, and the seat that `key` has in it.
+    pub async fn seat_in(&self, id: &str, key: &PublicKey) -> Result<(Race, usize), Refusal> {
+        let race = self.look_up(By::Player, id).await?;
+        let seat = seat_of(&race.keys().or(Err(Refusal::Unavailable))?, key)?;
+        Ok((race, seat))
+    }
+
+    /// The same, but from memory if this copy has called the race.
+    pub async fn roster_of(&self, id: &str, key: &PublicKey) -> Result<Seated, Refusal> {
+        if let Some(Known { race, keys, owed, has_result, .. }) = self.leases.room.race(id) {
+            let seat = seat_of(&keys, key)?;
+            return Ok(Seated { race, keys, seat, owed, has_result, is_fresh: false });
+        }
+        let race = Arc::new(self.look_up(By::Player, id).await?);
+        let keys: Arc<[_]> = race.keys().or(Err(Refusal::Unavailable))?.into();
+        let (seat, has_result) = (seat_of(&keys, key)?, race.result.is_some());
+        Ok(Seated { race, keys, seat, owed: 0, has_result, is_fresh: true })
+    }
+
+    /// A race's first copies are filed together. Later ones take turns, so that only those with a new signature are verified.
     pub async fn take_result(
-        &self,
+        self: &Arc<Self>,
         id: &str,
         by: &PublicKey,
         result: RaceResult,
-    ) -> Result<(Receipt, Race), Refusal> {
+    ) -> Result<Receipt, Refusal> {
         let (desk, identity) = (self.desk(id), result.id());
-        let (race, by) = self.seat_in(id, by).await?;
+        let seated = self.roster_of(id, by).await?;
         let (signers, votes) = (copies::signers(&result), copies::votes(&result));
         let has_it_all = |race: &Race| {
             let kept = race.folio.iter().flat_map(|it| &it.signers).chain(repeat(&Seats::NONE));
@@ -103,17 +162,25 @@ impl Counter {
                 && race.folio.as_ref().is_some_and(|it| it.votes == Some(votes))
                 && signers.iter().zip(kept).all(|(&its, &kept)| (its - kept).is_empty())
         };
-        let confirmed = |race: Race| Ok((receipt(&race, identity), race));
+        let gathered = match seated.has_result {
+            false => self.gather((&desk, &seated), &result, (identity, votes)).await?,
+            true => seated.is_fresh.then(|| seated.race.clone()),
+        };
+        let race = match gathered {
+            Some(race) => race,
+            None => self.look_up(By::Player, id).await?.into(),
+        };
         if has_it_all(&race) {
-            return confirmed(race);
+            return Ok(receipt(&race, identity));
         }
         // What is on the desk now was filed since that look, so it is no older than this request.
-        let mut filed = desk.lock().await;
+        let mut filed = desk.filed.lock().await;
         if let Some(race) = filed.as_ref().filter(|it| has_it_all(it)) {
-            return confirmed(race.clone());
+            return Ok(receipt(race, identity));
         }
         let paper = self.verify(&race, move |roster| verdict::of_result(&result, roster)).await?;
-        confirmed(filed.insert(self.file(id, Motion::Take(paper.into(), by)).await?).clone())
+        let race = Box::pin(self.file(id, Motion::Take(paper.into(), seated.seat))).await?;
+        Ok(receipt(filed.insert(race), identity))
     }
 
     pub async fn take_record(
@@ -193,11 +260,16 @@ impl Counter {
     }
 
     async fn file(&self, race: &str, motion: Motion) -> Result<Race, Refusal> {
-        let (mut tries, began) = (0, Instant::now());
+        let (mut tries, began, mut pins) = (0, Instant::now(), Arc::<[_]>::from([]));
         // A draft may take seconds, so the time alone is no measure of how long its rows have been held.
         while tries < FEWEST_TRIES || began.elapsed() < HELD_AT_MOST {
             tries += 1;
-            let filing = |draft| Filing { race: race.into(), motion: motion.clone(), draft };
+            let filing = |draft| Filing {
+                race: race.into(),
+                motion: motion.clone(),
+                draft,
+                pins: pins.clone(),
+            };
             let mut filed = self.filings.ask_by(motion.by(), filing(None)).await?;
             if matches!(filed, Filed::Long) {
                 let (_turn, draft) = self.draft(race, motion.clone()).await?;
@@ -206,6 +278,13 @@ impl Counter {
             match filed {
                 Filed::Done(race) => return Ok(*race),
                 Filed::Refused(refusal) => return Err(refusal),
+                Filed::Bars(keys) => {
+                    drop(pins);
+                    let Ok(Some(new)) = self.leases.pin(keys).await else { break };
+                    pins = new.into();
+                }
+                // The ledger can't tell a row that is locked from one that is gone.
+                Filed::Busy if tries == 3 => drop(self.look_up(motion.by(), race).await?),
                 Filed::Busy | Filed::Long => {}
             }
         }
@@ -226,11 +305,11 @@ impl Counter {
     }
 
     /// Off the threads that serve, and no more at once than there are cores.
-    async fn verify(
+    async fn verify<T: Send + 'static>(
         &self,
         race: &Race,
-        check: impl FnOnce(&Roster) -> Result<Paper, Refusal> + Send + 'static,
-    ) -> Result<Paper, Refusal> {
+        check: impl FnOnce(&Roster) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
         let (core, roster) = (self.verifiers.clone().acquire_owned().await, race.roster.clone());
         self.metrics.verified.inc();
         let work = move || {
@@ -255,8 +334,7 @@ impl Counter {
     }
 }
 
-fn seat_of(race: &Race, key: &PublicKey) -> Result<usize, Refusal> {
-    let keys = race.keys().or(Err(Refusal::Unavailable))?;
+fn seat_of(keys: &[PublicKey], key: &PublicKey) -> Result<usize, Refusal> {
     keys.iter().position(|it| it == key).ok_or(Refusal::NoSeat)
 }
 

@@ -3,47 +3,38 @@
 mod api;
 mod bodies;
 mod cache;
+mod connections;
 mod errands;
 mod gate;
 mod pages;
+mod peers;
+mod spent;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderValue, Method, header};
+use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Router};
-use hyper::server::conn::http1;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
-use skidline_league_client::{Receipt, Signed};
+use axum::{Extension, Router, routing};
+use skidline_league_client::{COPY_HEADER, HOME_HEADER, Receipt, Signed};
 use skidline_webrtc::Introducer;
-use tokio::io::{copy, sink};
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
-use tokio_io_timeout::TimeoutWriter;
-use tokio_util::io::InspectReader;
 use tower_http::cors::{Any, CorsLayer};
-use tower_layer::Layer;
 
-use crate::League;
 use crate::database::json;
 use crate::refusal::Refusal;
+use crate::{League, copies};
 pub use cache::PAGES_KEPT;
 pub use gate::{Gate, NONCES_KEPT_MS};
 
-/// How long a connection may be idle, take over a request's headers, or take none of an answer.
-const IDLE: Duration = Duration::from_secs(30);
-/// How long the rest of a refused body is read. To close on it would reset the connection before its sender has read why.
-const LINGER: Duration = Duration::from_secs(10);
 /// An address may have as many connections as it may make requests in this many seconds.
 const CONNECTION_SECONDS: u64 = 4;
 
@@ -67,6 +58,7 @@ pub async fn serve(league: Arc<League>, listener: TcpListener, stop: impl Future
         .layer(middleware::from_fn_with_state(Arc::default(), cache::serve))
         .layer(middleware::from_fn_with_state(league.clone(), attend))
         .layer(any_origin())
+        .route(copies::PATH, routing::post(peers::answer))
         .with_state(league.clone());
     let most = u64::from(league.settings.rate.get()) * CONNECTION_SECONDS;
     let (mut connections, mut open) = (JoinSet::new(), HashMap::<IpAddr, u64>::new());
@@ -94,39 +86,11 @@ pub async fn serve(league: Arc<League>, listener: TcpListener, stop: impl Future
             continue;
         }
         *count += 1;
-        let _ = stream.set_nodelay(true);
-        let service = TowerToHyperService::new(Extension(client).layer(router.clone()));
-        let mut drain = draining.subscribe();
+        let (service, is_behind_proxy) = ((router.clone(), client), league.settings.behind_proxy);
+        let connection = connections::serve(stream, service, is_behind_proxy, draining.subscribe());
         let task = connections.spawn(async move {
-            let _place = place;
-            let mut http = http1::Builder::new();
-            http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(64 << 10);
-            let mut stream = TimeoutWriter::new(stream);
-            stream.set_timeout(Some(IDLE));
-            // A room takes its connection over, which counts against the limits until it is dropped there.
-            let (alive, dropped) = oneshot::channel::<()>();
-            let stream = InspectReader::new(Box::pin(stream), move |_| _ = alive.is_closed());
-            let mut connection =
-                Box::pin(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
-            let served = tokio::select! {
-                served = &mut connection => served,
-                _ = drain.changed() => {
-                    connection.as_mut().graceful_shutdown();
-                    connection.as_mut().await
-                }
-            };
-            let rest = Pin::into_inner(connection).into_parts().filter(|_| served.is_ok());
-            let linger = async {
-                if let Some(rest) = rest {
-                    let _the_clients_affair =
-                        timeout(LINGER, copy(&mut rest.io.into_inner(), &mut sink())).await;
-                }
-                dropped.await
-            };
-            tokio::select! {
-                _ = linger => {}
-                _ = drain.changed() => {}
-            }
+            connection.await;
+            drop(place);
         });
         owners.insert(task.id(), client);
     }
@@ -144,6 +108,7 @@ fn any_origin() -> CorsLayer {
         .vary([])
         .allow_methods([Method::GET, Method::POST, Method::DELETE])
         .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE])
+        .expose_headers([COPY_HEADER, HOME_HEADER, "retry-after"].map(HeaderName::from_static))
         .max_age(Duration::from_secs(86_400))
 }
 
@@ -175,7 +140,7 @@ async fn attend(
     let route =
         request.extensions().get::<MatchedPath>().map_or("other", MatchedPath::as_str).to_owned();
     // A balancer and a monitor ask for these, by a way of their own.
-    if !["/health", "/metrics"].contains(&&*route) {
+    if !["/health", "/ready", "/metrics"].contains(&&*route) {
         league.door.knock();
     }
     let mut response = match league.gate.pace(peer, &request) {
@@ -189,8 +154,17 @@ async fn attend(
     let policy =
         HeaderValue::from_static("default-src 'none'; style-src 'unsafe-inline'; img-src data:");
     response.headers_mut().insert(header::CONTENT_SECURITY_POLICY, policy);
+    response.headers_mut().insert(COPY_HEADER, name_of(league.copies.name));
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+        let seconds = league.database.absence.ask_again_in();
+        response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
+    }
     league.metrics.answered(route, response.status().as_u16(), began.elapsed());
     response
+}
+
+fn name_of(copy: skidline_league_client::CopyName) -> HeaderValue {
+    HeaderValue::try_from(const_hex::encode(copy.0)).expect("hex is plain text")
 }
 
 impl League {
@@ -202,6 +176,9 @@ impl League {
 
     /// Runs a read at the database for a request that is waiting.
     async fn fetch<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> Result<T, Refusal> {
+        if self.database.absence.is_away() {
+            return Err(Refusal::Unavailable);
+        }
         self.metrics.timed("requests", work).await.ok_or(Refusal::Unavailable)
     }
 }

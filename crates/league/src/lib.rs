@@ -1,18 +1,21 @@
 //! The league: it makes rosters, counts results, and keeps a leaderboard. It never sees a running race.
 //!
-//! It trusts its own rosters, and nothing that a player says unless it verifies. All that it knows is in one database, so any
+//! It trusts its own rosters, and nothing that a player says unless it verifies. All that it confirms is in one database, so any
 //! number of copies may serve at once, and any of them may be killed at any moment. `docs/league.md` has a map.
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod accounts;
+mod archive;
 mod batch;
 mod board;
 mod builds;
 mod chores;
+mod copies;
 mod counting;
 mod database;
 mod http;
+mod leases;
 mod losses;
 mod metrics;
 mod modes;
@@ -31,14 +34,18 @@ use std::sync::Arc;
 use anyhow::Result;
 use skidline_sync::{PublicKey, SecretKey};
 use tokio::net::TcpListener;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use accounts::Accounts;
+pub use archive::Archive;
 pub use builds::Switch;
+use copies::Copies;
 use counting::Counter;
 use database::Database;
 pub use database::start_log;
 use http::Gate;
+use leases::Leases;
 use metrics::Metrics;
 use queue::Queue;
 pub use settings::Settings;
@@ -53,6 +60,8 @@ pub struct League {
     gate: Gate,
     accounts: Accounts,
     builds: builds::Builds,
+    copies: Arc<Copies>,
+    leases: Arc<Leases>,
     queue: Queue,
     counter: Arc<Counter>,
     ladder: board::Ladder,
@@ -86,14 +95,18 @@ impl League {
             settings.keep_key()?;
         }
         let metrics = Metrics::new();
+        let copies = Arc::new(Copies::new(&settings, &key)?);
+        let leases = Arc::new(Leases::new(&copies, &database, &metrics));
         let league = League {
             builds: builds::Builds::default(),
-            gate: Gate::new(&settings, key.public(), &database, &metrics),
+            gate: Gate::new(&settings, key.public(), &copies, &database, &metrics),
             accounts: Accounts::new(settings.accounts.clone())?,
-            queue: Queue::new(&settings, &database, &metrics),
-            counter: Arc::new(Counter::new(&settings, &database, &metrics)),
+            queue: Queue::new(&database, &metrics),
+            counter: Arc::new(Counter::new(&settings, &leases, &database, &metrics)),
             ladder: board::Ladder::default(),
             receipts: quick_cache::sync::Cache::new(http::RECEIPTS_KEPT),
+            copies,
+            leases,
             settings,
             key,
             door: uptime::Door::default(),
@@ -121,12 +134,20 @@ impl League {
         stop: impl Future<Output = ()>,
     ) -> Result<()> {
         let league = Arc::new(self);
+        league.join_the_copies(listener.local_addr()?).await;
         let mut chores = JoinSet::new();
         chores.spawn_on(chores::run(league.clone()), batch::BACK_ROOM.handle());
+        let (stopping, stopped) = oneshot::channel::<()>();
+        let serving = http::serve(league.clone(), listener, async { _ = stopped.await });
+        let leaving = async {
+            stop.await;
+            drop(stopping);
+            league.leave_the_copies().await;
+        };
         tokio::select! {
             () = league.settings.relays.watch() => {}
             ended = chores.join_next() => panic!("a copy must not serve without its chores: {ended:?}"),
-            () = http::serve(league.clone(), listener, stop) => chores.shutdown().await,
+            _ = async { tokio::join!(serving, leaving) } => chores.shutdown().await,
         }
         league.database.settle().await
     }

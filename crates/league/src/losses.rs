@@ -12,10 +12,10 @@ use skidline_league_client::{Call, Receipt, Signed, unix_ms};
 use skidline_sync::Seats;
 use skidline_terminal::warn;
 
-use crate::League;
 use crate::counting::Gist;
 use crate::database::list;
 use crate::tables::Race;
+use crate::{League, archive};
 
 /// The races for which the league has signed one of `receipts`, and lacks its paper.
 pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec<String>> {
@@ -37,24 +37,29 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
     };
     let is_ours = |signed: &Signed| signed.open::<Receipt>(&league.public_key()).is_some();
     let lost = receipts.iter().filter(|(receipt, signed)| !is_kept(receipt) && is_ours(signed));
-    let lost = BTreeSet::from_iter(lost.map(|(it, _)| it.race.clone()));
+    let mut lost = BTreeSet::from_iter(lost.map(|(it, _)| it.race.clone()));
     if !lost.is_empty() {
-        let sql = "UPDATE races SET lost = $2 WHERE id IN LIST($1)";
-        connection.run(sql, [list(&lost), Race::LOST.into()]).await?;
+        let sql = "UPDATE races SET lost = $2 WHERE id IN LIST($1) RETURNING id";
+        let found: Vec<Value> = connection.select(sql, [list(&lost), Race::LOST.into()]).await?;
+        let horizon = archive::horizon(&mut connection).await?;
+        lost.retain(|race| *race >= horizon || found.iter().any(|it| it["id"] == **race));
     }
     lost.iter().for_each(|race| tell(league, "a confirmed paper", race));
     Ok(Vec::from_iter(lost))
 }
 
-/// Takes back the race of a call that the league has signed, if it lacks it.
-pub async fn recall(league: &League, call: &Call) -> Result<()> {
+/// Takes back the race of a call that the league has signed, if it lacks it. Says whether it now has it, and has not archived it.
+pub async fn recall(league: &League, call: &Call) -> Result<bool> {
     let mut transaction = league.database.begin().await?;
     let race = [Race { lost: Race::LOST, ..Race::called(call, unix_ms()) }];
     if !transaction.insert::<_, Value>(&race, "NOTHING RETURNING id").await?.is_empty() {
+        if race[0].id < archive::horizon(&mut transaction).await? {
+            return Ok(false);
+        }
         tell(league, "the roster", call.roster.race());
     }
     transaction.vouch().await?;
-    transaction.commit().await
+    transaction.commit().await.map(|()| true)
 }
 
 #[derive(Deserialize)]

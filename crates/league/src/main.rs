@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use skidline_league::{League, Settings, Switch, trials};
+use skidline_league::{Archive, League, Settings, Switch, trials};
 use skidline_terminal::say;
 
 /// The system's took a sixth of the CPU, since one thread frees what another has allocated. See `journal/league-at-its-peak.md`.
@@ -19,7 +19,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
     name = "skidline league",
     bin_name = "skidline league",
     version,
-    args_conflicts_with_subcommands = true
+    args_conflicts_with_subcommands = true,
+    args_override_self = true
 )]
 struct Arguments {
     #[command(flatten)]
@@ -36,6 +37,13 @@ enum Command {
     Build {
         #[command(flatten)]
         switch: Switch,
+        #[command(flatten)]
+        settings: Box<Settings>,
+    },
+    /// Moves the races of whole days out of the database, into files. Their receipts stay good, and ratings stay as they are.
+    Archive {
+        #[command(flatten)]
+        archive: Archive,
         #[command(flatten)]
         settings: Box<Settings>,
     },
@@ -58,6 +66,13 @@ fn run(arguments: Arguments) -> Result<ExitCode> {
         Some(Command::Init(settings)) => runtime.block_on(init(*settings)),
         Some(Command::Build { switch, settings }) => runtime.block_on(async {
             League::open_existing(*settings).await?.switch(switch).await.map(|()| ExitCode::SUCCESS)
+        }),
+        Some(Command::Archive { archive, settings }) => runtime.block_on(async {
+            League::open_existing(*settings)
+                .await?
+                .archive(archive)
+                .await
+                .map(|()| ExitCode::SUCCESS)
         }),
         Some(Command::Trial(trial)) => runtime.block_on(trial.run()),
         None => runtime.block_on(serve(arguments.settings)),

@@ -32,6 +32,10 @@ pub struct Metrics {
     pub verified: Counter,
     pub lost: Counter,
     pub waiting: Gauge,
+    pub leases: Gauge,
+    pub unsaved: Gauge,
+    pub unfiled: Gauge,
+    pub filings: Counter,
     pub races: Telemetry,
 }
 
@@ -42,6 +46,7 @@ impl Metrics {
         };
         let (requests, database_failures, rated, rosters, verified, lost, waiting) =
             Default::default();
+        let (leases, unsaved, unfiled, filings) = Default::default();
         let mut all = Registry::with_prefix("league");
         let it = Metrics {
             races: Telemetry::new(&mut all),
@@ -55,6 +60,10 @@ impl Metrics {
             verified,
             lost,
             waiting,
+            leases,
+            unsaved,
+            unfiled,
+            filings,
         };
         all.register("requests", "Answers, by route and status", it.requests.clone());
         all.register("request_seconds", "Time to answer", it.request_seconds.clone());
@@ -65,6 +74,14 @@ impl Metrics {
         all.register("verified", "Results and records checked", it.verified.clone());
         all.register("lost", "Signed rosters and papers found missing", it.lost.clone());
         all.register("waiting", "Players who wait at this copy", it.waiting.clone());
+        all.register("leases", "Keys that this copy may call", it.leases.clone());
+        all.register("unsaved", "Races called, and not yet in the database", it.unsaved.clone());
+        all.register(
+            "unfiled",
+            "Results that wait for the database to be back",
+            it.unfiled.clone(),
+        );
+        all.register("filings", "Changes to races that were committed", it.filings.clone());
         Metrics { registry: Arc::new(all), ..it }
     }
 

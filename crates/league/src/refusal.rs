@@ -20,6 +20,12 @@ pub enum Refusal {
     Stale,
     #[error("this request has been made before: sign it anew")]
     Replayed,
+    #[error(
+        "the copy that this request names is gone, or out of reach: sign it anew, and name none"
+    )]
+    Misdirected,
+    #[error("that race has been archived, so no more of its papers are taken")]
+    Archived,
     #[error("you may not queue: {0}")]
     NotAdmitted(String),
     #[error("you may not queue for another {0} s, after missing a race or cheating in one")]
@@ -69,6 +75,8 @@ impl Refusal {
             Refusal::BadSignature => (StatusCode::UNAUTHORIZED, "bad_signature"),
             Refusal::Stale => (StatusCode::UNAUTHORIZED, "stale"),
             Refusal::Replayed => (StatusCode::CONFLICT, "replayed"),
+            Refusal::Misdirected => (StatusCode::CONFLICT, "misdirected"),
+            Refusal::Archived => (StatusCode::GONE, "archived"),
             Refusal::NotAdmitted(_) => (StatusCode::FORBIDDEN, "not_admitted"),
             Refusal::Barred(_) => (StatusCode::FORBIDDEN, "barred"),
             Refusal::OtherVersion(_) => (StatusCode::FORBIDDEN, "other_version"),

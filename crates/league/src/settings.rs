@@ -10,6 +10,7 @@ use clap::value_parser;
 use skidline_net::{create_key, read_key};
 use skidline_sync::{MAX_SEATS, SecretKey};
 
+use crate::copies::Teamwork;
 use crate::database::EMPTY;
 use crate::modes::Programme;
 use crate::relays::Relays;
@@ -68,6 +69,8 @@ pub struct Settings {
     /// A region that players may name, to have a label of its own in the metrics, as each relay has. Give each one.
     #[arg(long = "region", value_name = "NAME")]
     pub regions: Vec<String>,
+    #[command(flatten)]
+    pub teamwork: Teamwork,
     #[command(flatten)]
     pub relays: Relays,
     #[command(flatten)]

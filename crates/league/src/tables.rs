@@ -4,12 +4,10 @@
 
 mod columns;
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use skidline_league_client::{Board, Call, Folio, LinkKind, RaceState};
+use skidline_league_client::{Board, Call, CopyName, Folio, LinkKind, RaceState};
 use skidline_sync::{Bytes, Life, PublicKey, Seats};
 
 use crate::counting::Gist;
@@ -209,6 +207,11 @@ impl Race {
         format!("{time:011x}")
     }
 
+    /// When the race of this name was made.
+    pub fn time_of(id: &str) -> Option<i64> {
+        i64::from_str_radix(id.get(..11)?, 16).ok()
+    }
+
     pub fn build(&self) -> Result<String> {
         #[derive(Deserialize)]
         struct Build {
@@ -293,72 +296,53 @@ pub struct Link {
 }
 table!(Link, "links", "race, seat, kind", url);
 
-/// A player who waits for a race.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Ticket {
-    pub key: PublicKey,
-    pub life: Life,
-    pub name: String,
-    pub mode: String,
-    /// And the protocol's version.
-    #[serde(with = "nested")]
-    pub build: (String, u32),
-    #[serde(with = "nested")]
-    pub delays: BTreeMap<String, u16>,
+/// Names a copy's row in `copies`. A copy that has been put out begins a new one, and has none of its old leases.
+pub type TermId = Bytes<8>;
+
+/// One copy, for as long as the others take it to be at work.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Term {
+    pub id: TermId,
+    pub name: CopyName,
+    /// Where the others reach it.
     pub address: String,
-    pub rating: f64,
-    #[serde(with = "joined")]
-    pub met: Vec<Face>,
-    /// When it joined the queue. Once it is called, when its player last signed a request to be in that, or out of it.
-    pub since: i64,
-    pub expires: i64,
-    /// When its player signed the request.
-    pub signed_at: i64,
-    /// A hash of the address that it was asked for from.
-    pub origin: Bytes<4>,
-    /// This and the next are as in its entry.
-    pub only_via: Option<String>,
-    #[serde(with = "flag")]
-    pub goes_far: bool,
-    /// A hash of its code, and its size.
-    #[serde(with = "nested")]
-    pub party: Option<(Bytes<16>, usize)>,
+    /// It rises twice a second or more.
+    pub beat: i64,
+    /// The copy that may have calls of this one which the database lacks, or else zeros.
+    pub heir: CopyName,
+    /// For how long after a beat it may make such calls. Unless that is 0, no lease is taken from it against its will.
+    pub outage_ms: i64,
+    /// For how long such a call may matter.
+    pub hold_ms: i64,
+    /// The database has all the calls that it made before this.
+    pub saved_until: i64,
 }
-// It has no field `race`, so it leaves that column null.
-table!(Ticket, "tickets", "key", life race signed_at expires since name mode build delays address rating met origin only_via goes_far party; bytes: key met);
+table!(Term, "copies", "id", name address beat heir outage_ms hold_ms saved_until);
 
-/// A life that has been called. Its [`Stub`] says so only until the key's next life enters.
-#[derive(Serialize, Deserialize)]
-pub struct CalledLife {
-    pub id: Bytes<16>,
-    pub race: String,
-}
-table!(CalledLife, "lives", "id", race);
-
-impl CalledLife {
-    pub fn id(ticket: &Ticket) -> Bytes<16> {
-        Bytes::of(&[&ticket.key.0[..], &ticket.life.0].concat())
-    }
-}
-
-/// What every row of `tickets` has, and all that is left of a [`Ticket`] that no longer waits.
+/// A key's lease, and its last call.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Stub {
     pub key: PublicKey,
+    /// Only this copy may call the key.
+    pub holder: TermId,
+    /// How often the lease has been taken.
+    pub turn: i64,
+    /// How often the key has been called, so that a call which is saved late takes the place of no later one.
+    pub calls: i64,
     pub life: Life,
-    /// None while it waits, and empty for a key that is out of the queue.
-    pub race: Option<String>,
+    /// Empty if it has not been called.
+    pub race: String,
     pub seat: usize,
     /// When its player signed the latest request that has changed it.
     pub signed_at: i64,
-    /// Once it is called, no new life of its key takes its place before this, unless the race has a result.
+    /// No new life of the key is called before this, unless the race has a result.
     pub held_until: i64,
     pub expires: i64,
-    /// Only while it waits.
-    #[serde(skip_serializing)]
-    pub since: Option<i64>,
+    /// A hash of each life that has been called, the latest first. A new life that is taken for one only has to be drawn again.
+    #[serde(with = "joined")]
+    pub lives: Vec<Bytes<4>>,
 }
-table!(Stub, "tickets", "key", life race seat signed_at held_until expires; bytes: key);
+table!(Stub, "tickets", "key", holder turn calls life race seat signed_at held_until expires lives; bytes: key lives);
 
 /// These seats were given their call in time for the start, or have said that they gave up on the race. A race may have several of each.
 #[derive(Serialize, Deserialize)]

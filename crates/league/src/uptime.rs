@@ -2,6 +2,8 @@
 //!
 //! Every copy that requests reach notes in the database each second that it is up. An outage leaves a gap, and so do a dead proxy
 //! and a database that has gone back. Hearings stand still in a gap.
+//!
+//! Any copy's note will do, so none waits for the row: one that finds it taken, or lately noted, leaves it.
 
 use std::ops::{DerefMut, Range};
 use std::sync::{Mutex, MutexGuard};
@@ -22,6 +24,10 @@ const GAP_MS: i64 = 3000;
 const LONG_GAP_MS: i64 = 30_000;
 /// A copy that has had no request for this long can't know that one would reach it.
 const QUIET: Duration = Duration::from_secs(30);
+/// A note that is no older than this stands for another, if that has no news.
+const FRESH_MS: i64 = 500;
+/// Its row, unless another copy is writing that.
+const IF_FREE: &str = "id IN (SELECT id FROM league FOR UPDATE SKIP LOCKED)";
 const LAST_NOTE: &str = "SELECT up_at, up_since, down_until FROM league";
 
 #[derive(Clone, Copy, Deserialize)]
@@ -80,10 +86,12 @@ pub async fn note(database: &Database, door: &Door, settings: &Settings) -> Resu
     Ok(noted)
 }
 
-/// Whether or not requests still come to this copy.
-pub async fn note_outage(database: &Database, until: i64) -> Result<()> {
-    let sql = "UPDATE league SET down_until = $1 WHERE down_until < $1";
-    database.connect().await?.run(sql, [until.into()]).await
+/// Whether or not requests still come to this copy. Says whether it is noted.
+pub async fn note_outage(database: &Database, until: i64) -> Result<bool> {
+    let mut connection = database.connect().await?;
+    let sql = format!("UPDATE league SET down_until = $1 WHERE down_until < $1 AND {IF_FREE}");
+    connection.run(&sql, [until.into()]).await?;
+    Ok(the_row(connection.select(LAST_NOTE, []).await?)?.down_until >= until)
 }
 
 async fn note_after(
@@ -97,12 +105,18 @@ async fn note_after(
     if last.up_at > now + LONG_GAP_MS {
         bring_races_back(database, now, settings).await?;
     }
-    if last.up_at >= now - GAP_MS {
+    let [_, _, trouble] = times(now);
+    if (now - FRESH_MS..=now).contains(&last.up_at) && (trouble..=now).contains(&last.down_until) {
+        return Ok(last);
+    } else if last.up_at >= now - GAP_MS {
         return write(&mut database.connect().await?, &last, times(now)).await;
     }
     // Whichever copy ends the gap gives each hearing back the time that it had left.
     let mut transaction = database.begin().await?;
-    let locked = the_row(transaction.select(&format!("{LAST_NOTE} FOR UPDATE"), []).await?)?;
+    let sql = format!("{LAST_NOTE} FOR UPDATE SKIP LOCKED");
+    let Some(locked) = transaction.select::<Uptime>(&sql, []).await?.pop() else {
+        return Ok(Uptime { down_until: last.down_until.max(trouble), ..last });
+    };
     // The wait for that is part of it.
     let gap = locked.up_at..unix_ms();
     let last = Uptime { up_at: gap.start.min(last.up_at), ..last };
@@ -150,11 +164,12 @@ async fn write(
                 WHEN down_until = $4 THEN $1
                 WHEN up_at < $2 - {GAP_MS} AND $5 < $2 THEN $2
                 WHEN down_until < $5 THEN $5 ELSE down_until END
-        WHERE up_at >= $6 RETURNING up_at, up_since, down_until"
+        WHERE up_at >= $6 AND {IF_FREE} RETURNING up_at, up_since, down_until"
     );
     let times = [now, opened, up_at, down_until, trouble, last.up_at].map(Into::into);
-    // If the notes have gone back since `last`, the next one sees to that gap.
-    Ok(connection.select(&sql, times).await?.pop().unwrap_or(*last))
+    // If the notes have gone back since `last`, the next one sees to that gap. No hearing ends meanwhile as if this copy had had no trouble.
+    let unwritten = Uptime { down_until: last.down_until.max(trouble), ..*last };
+    Ok(connection.select(&sql, times).await?.pop().unwrap_or(unwritten))
 }
 
 fn the_row(mut rows: Vec<Uptime>) -> Result<Uptime> {

@@ -1,11 +1,12 @@
 //! The book in which a copy numbers its commits: see [`Folio`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use anyhow::Result;
 use skidline_league_client::{Folio, Reached};
 use skidline_sync::Bytes;
+use tokio::sync::{Mutex, MutexGuard};
 
 use crate::database::{Database, Transaction, list};
 
@@ -16,28 +17,32 @@ const FEW: usize = 4;
 #[derive(Clone, Default)]
 pub struct Book(Arc<Mutex<Option<Folio>>>);
 
+/// A folio that is yet to be committed. No other transaction turns the book meanwhile.
+pub struct Turn<'a> {
+    pub folio: Folio,
+    last: MutexGuard<'a, Option<Folio>>,
+}
+
 impl Book {
     /// Writes the next folio. It goes on only from just where it was, or a database that had gone back would reach an old number anew.
-    pub async fn turn(&self, transaction: &mut Transaction) -> Result<Folio> {
-        let last = self.last().take();
-        if let Some(Folio { book, number }) = last {
+    pub async fn turn(&self, transaction: &mut Transaction) -> Result<Turn<'_>> {
+        let mut last = self.0.lock().await;
+        if let Some(Folio { book, number }) = last.take() {
             let sql = "UPDATE books SET number = number + 1 WHERE book = $1 AND number = $2 RETURNING book, number";
             let parameters = [book.to_string().into(), number.into()];
-            if let Some(next) = transaction.select(sql, parameters).await?.pop() {
-                return Ok(next);
+            if let Some(folio) = transaction.select(sql, parameters).await?.pop() {
+                return Ok(Turn { folio, last });
             }
         }
-        let first = Folio { book: skidline_net::fresh_life(), number: 1 };
-        transaction.put(&[first]).await?;
-        Ok(first)
+        let folio = Folio { book: skidline_net::fresh_life(), number: 1 };
+        transaction.put(&[folio]).await?;
+        Ok(Turn { folio, last })
     }
+}
 
-    pub fn has_committed(&self, folio: Folio) {
-        *self.last() = Some(folio);
-    }
-
-    fn last(&self) -> MutexGuard<'_, Option<Folio>> {
-        self.0.lock().expect("nothing panics while it is held")
+impl Turn<'_> {
+    pub fn has_committed(mut self) -> Folio {
+        *self.last.insert(self.folio)
     }
 }
 
@@ -58,8 +63,7 @@ pub async fn look_up(
         let folios = transaction.select(sql, books).await?;
         let cover = own.turn(&mut transaction).await?;
         transaction.commit().await?;
-        own.has_committed(cover);
-        (folios, Some(cover))
+        (folios, Some(cover.has_committed()))
     };
     let folios = BTreeMap::from_iter(folios.into_iter().map(|it| (it.book, it)));
     let answer = |books: &Vec<_>| Reached {

@@ -20,7 +20,7 @@ pub fn signers(result: &RaceResult) -> Vec<Seats> {
     [result.signers()].into_iter().chain(result.log.iter().map(|it| it.signers())).collect()
 }
 
-/// Gives `kept` the signatures that only `copy` has, and says whether there were any. Both have verified.
+/// Gives `kept` the signatures that only `copy` has, and says whether there were any. It verifies none.
 pub fn merge(kept: &mut RaceResult, copy: &RaceResult) -> bool {
     let before = signers(kept);
     let add = |all: &mut Vec<(Seat, Signature)>, more: &[_]| {

@@ -23,6 +23,7 @@ use super::copies;
 use super::verdict::{Gist, blame, cheaters, judge};
 use crate::batch::By;
 use crate::database::{Connection, Database, Transaction, json, list, overwrite};
+use crate::leases::{Pin, Room, lock_own};
 use crate::metrics::Metrics;
 use crate::rating::{Change, Fate, Form, Note, rate};
 use crate::refusal::Refusal;
@@ -43,6 +44,8 @@ pub struct Filing {
     pub motion: Motion,
     /// What its motion comes to, if it was [`Filed::Long`].
     pub draft: Option<Box<long::Draft>>,
+    /// Of the keys that it was found to bar.
+    pub pins: Arc<[Pin]>,
 }
 
 #[derive(Clone)]
@@ -71,6 +74,8 @@ pub enum Filed {
     Busy,
     /// The race's papers take too long to judge in a transaction, so it needs a draft.
     Long,
+    /// It would bar these keys, so it needs their pins.
+    Bars(BTreeSet<PublicKey>),
     Refused(Refusal),
 }
 
@@ -99,6 +104,8 @@ pub struct Case {
     /// Whether it has been concluded, which gives the next two.
     is_concluded: bool,
     fates: Vec<Fate>,
+    /// The seats that were given their call in time, if one never came.
+    told: Seats,
     /// Of the result that counts, as in its [`Stamp`].
     signed: (Vec<Seats>, Option<Bytes<16>>),
     /// Why nothing can be done with it.
@@ -111,7 +118,7 @@ pub async fn file(
     database: Database,
     mut filings: Vec<Filing>,
     hearing_ms: i64,
-    book: Book,
+    (book, room): (Book, Arc<Room>),
     metrics: Metrics,
 ) -> Result<Vec<Filed>> {
     let mut transaction = database.begin().await?;
@@ -130,15 +137,12 @@ pub async fn file(
     cases.retain(|_, it| {
         !it.is_to_rate || it.keys.iter().all(|key| boards[&it.race.board].contains_key(key))
     });
-    let handouts = handouts(&mut transaction, &cases).await?;
+    read_handouts(&mut transaction, &mut cases, &room).await?;
+    let unpinned = set_aside_the_unpinned(&mut transaction, &mut cases, &filings).await?;
 
     // Each player that is rated, with the name that the search has for it.
     let mut old_names = BTreeMap::new();
     let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
-    let folio = match cases.values().any(Case::is_to_save) {
-        true => Some(book.turn(&mut transaction).await?),
-        false => transaction.vouch().await.map(|()| None)?,
-    };
     for case in cases.values_mut().filter(|it| it.is_to_save()) {
         if case.is_to_rate {
             let board = &case.race.board;
@@ -146,7 +150,7 @@ pub async fn file(
             for key in &case.keys {
                 old_names.entry((board.clone(), *key)).or_insert_with(|| players[key].name.clone());
             }
-            match case.rate(players, &handouts, now) {
+            match case.rate(players, now) {
                 Ok(rated) => placings.push(rated),
                 Err(fault) => {
                     case.fault = Some(fault);
@@ -154,11 +158,7 @@ pub async fn file(
                 }
             }
         }
-        let (result, (signers, votes)) = (case.race.result, std::mem::take(&mut case.signed));
-        case.race.folio = folio.map(|folio| Stamp { folio, result, signers, votes });
         papers.extend(case.papers.drain(..).filter(|it| case.new_slots.contains(&it.slot)));
-        // Its roster stays as it is.
-        races.push(Race { roster: String::new(), ..case.race.clone() });
     }
     let (mut rated, mut names) = (Vec::new(), Vec::new());
     for ((board, key), name) in old_names {
@@ -170,6 +170,17 @@ pub async fn file(
     transaction.insert::<_, Value>(&names, "NOTHING").await?;
     transaction.put(&papers).await?;
     transaction.put(&placings).await?;
+    // Last, since this copy's other filings wait from here to the commit.
+    let turn = match cases.values().any(Case::is_to_save) {
+        true => Some(book.turn(&mut transaction).await?),
+        false => transaction.vouch().await.map(|()| None)?,
+    };
+    for case in cases.values_mut().filter(|it| it.is_to_save()) {
+        let (result, (signers, votes)) = (case.race.result, std::mem::take(&mut case.signed));
+        case.race.folio = turn.as_ref().map(|it| Stamp { folio: it.folio, result, signers, votes });
+        // Its roster stays as it is.
+        races.push(Race { roster: String::new(), ..case.race.clone() });
+    }
     let changes = overwrite(["state", "result", "since", "due", "lost", "folio"].into_iter());
     transaction.insert::<_, Value>(&races, &changes).await?;
     let failed = Vec::from_iter(cases.iter().filter(|it| it.1.fault.is_some()).map(|it| it.0));
@@ -179,9 +190,14 @@ pub async fn file(
         transaction.run(sql, [list(failed), (now + PUT_OFF_MS).into(), now.into()]).await?;
     }
     transaction.commit().await?;
-    folio.into_iter().for_each(|it| book.has_committed(it));
+    turn.into_iter().for_each(|it| _ = it.has_committed());
 
-    for Case { race, is_to_rate, fault, .. } in cases.values() {
+    metrics.filings.inc_by(races.len() as u64);
+    room.handle_ratings(&rated);
+    for Case { race, keys, is_to_rate, fault, .. } in cases.values() {
+        if fault.is_none() && race.result.is_some() {
+            room.handle_result(&race.id, keys);
+        }
         if let Some(fault) = fault {
             metrics.failed("rating", format_args!("race {}: {fault:#}", race.id));
         } else if *is_to_rate {
@@ -194,7 +210,7 @@ pub async fn file(
     }
     let answer = |(filing, answer): (&Filing, _)| match (cases.get(&filing.race), answer) {
         (_, Some(put_off @ (Filed::Busy | Filed::Long))) => put_off,
-        (None, _) => Filed::Busy,
+        (None, _) => unpinned.get(&filing.race).cloned().map_or(Filed::Busy, Filed::Bars),
         (Some(Case { fault: Some(_), .. }), _) => Filed::Refused(Refusal::Unavailable),
         (Some(_), Some(refusal)) => refusal,
         (Some(case), None) => Filed::Done(case.race.clone().into()),
@@ -268,18 +284,45 @@ fn share_out<T: DeserializeOwned>(
     Ok(())
 }
 
-/// Who was given the call, in the few races whose result has a no-show.
-async fn handouts(
+/// Who was given the call, in the few races that have a no-show. The database may not have been told of all yet.
+async fn read_handouts(
     transaction: &mut Transaction,
-    cases: &BTreeMap<String, Case>,
-) -> Result<Vec<Handout>> {
-    let has_a_no_show = |paper: &&Paper| matches!(&paper.gist, Gist::Result(_, fates) if fates.iter().any(|it| it.note == Note::NoShow));
-    let papers = cases.values().filter(|it| it.is_to_rate).flat_map(|it| &it.papers);
-    let races = Vec::from_iter(papers.filter(has_a_no_show).map(|it| &it.race));
-    if races.is_empty() {
-        return Ok(Vec::new());
+    cases: &mut BTreeMap<String, Case>,
+    room: &Room,
+) -> Result<()> {
+    let has_a_no_show = |it: &&mut Case| it.fates.iter().any(|it| it.note == Note::NoShow);
+    let cases = Vec::from_iter(cases.values_mut().filter(has_a_no_show));
+    if !cases.is_empty() {
+        let races = [list(cases.iter().map(|it| &it.race.id))];
+        let all =
+            transaction.select("SELECT * FROM handouts WHERE race IN LIST($1)", races).await?;
+        for Case { race, told, .. } in cases {
+            let here = room.race(&race.id).map_or(Seats::NONE, |it| it.told);
+            *told = here | Handout::seats(&all, &race.id, false);
+        }
     }
-    transaction.select("SELECT * FROM handouts WHERE race IN LIST($1)", [list(races)]).await
+    Ok(())
+}
+
+/// Takes out each case that would bar a key which some copy might then call, and gives all the keys that it bars.
+async fn set_aside_the_unpinned(
+    transaction: &mut Transaction,
+    cases: &mut BTreeMap<String, Case>,
+    filings: &[Filing],
+) -> Result<BTreeMap<String, BTreeSet<PublicKey>>> {
+    let (mut pinned, mut unpinned) = (BTreeSet::new(), BTreeMap::new());
+    for pins in filings.iter().map(|it| &it.pins) {
+        if let Some(first) = pins.first() {
+            let keys = list(pins.iter().filter(|it| it.term == first.term).map(|it| it.key));
+            pinned.extend(lock_own(transaction, keys, first.term).await?);
+        }
+    }
+    cases.retain(|id, case| {
+        let seats = (0..case.keys.len()).filter(|&it| case.is_to_rate && case.bar_ms(it) > 0);
+        let barred = BTreeSet::from_iter(seats.map(|it| case.keys[it]));
+        barred.is_subset(&pinned) || unpinned.insert(id.clone(), barred).is_some()
+    });
+    Ok(unpinned)
 }
 
 /// The players of the races that are to be rated, and those that are held or have no row.
@@ -340,6 +383,7 @@ impl Case {
             is_to_judge,
             is_concluded,
             fates,
+            told: Seats::NONE,
             signed,
             fault,
         }
@@ -558,9 +602,25 @@ impl Case {
         }
     }
 
+    /// For how long it bars a seat from now, if at all.
+    fn bar_ms(&self, seat: usize) -> i64 {
+        let was_told = || self.told.iter().any(|it| it.index() == seat);
+        let is_new = |note| self.placings().get(seat).is_none_or(|it| it.note != note);
+        match self.fates.get(seat).map(|it| it.note) {
+            // Only a result proves that a seat never came: a record may leave out that it was let in.
+            Some(Note::NoShow)
+                if self.is_to_judge && self.race.state != RaceState::Abandoned && was_told() =>
+            {
+                NO_SHOW_BAR_MS
+            }
+            Some(Note::Cheated) if is_new(Note::Cheated) => CHEAT_BAR_MS,
+            _ => 0,
+        }
+    }
+
     /// If it fails, it has changed none of `players`.
-    fn rate(&self, players: &mut Players, handouts: &[Handout], now: i64) -> Result<Placings> {
-        let (keys, state, fates) = (&self.keys, self.race.state, &self.fates);
+    fn rate(&self, players: &mut Players, now: i64) -> Result<Placings> {
+        let (keys, fates) = (&self.keys, &self.fates);
         let earlier = |key: &PublicKey| self.placings().get(keys.iter().position(|it| it == key)?);
         let form = |key| earlier(key).map(|it| it.before).or(players.get(key).map(|it| it.form));
         let forms: Option<Vec<_>> = keys.iter().map(form).collect();
@@ -572,7 +632,6 @@ impl Case {
             .is_some_and(|was| was.iter().zip(fates).all(|(was, is)| was.order() == is.order()));
         ensure!(fates.len() == keys.len() && self.race.names.len() == keys.len(), "seats differ");
 
-        let told = Handout::seats(handouts, &self.race.id, false);
         let mut steps = self.placings.as_ref().map_or(Vec::new(), |it| it.earlier.clone());
         let (mut seats, mut rated) = (Vec::new(), Vec::new());
         for (seat, change) in rate(&forms, fates).into_iter().enumerate() {
@@ -595,16 +654,9 @@ impl Case {
             // Its own undoing is not one of the races since.
             before.undone += player.form.undone - undone;
             player.score = player.form.score();
-            let is_new_note = earlier(&key).is_none_or(|it| it.note != note);
-            let was_told = || told.iter().any(|it| it.index() == seat);
-            player.barred_until = player.barred_until.max(match note {
-                // Only a result proves that a seat never came: a record may leave out that it was let in.
-                Note::NoShow if self.is_to_judge && state != RaceState::Abandoned && was_told() => {
-                    now + NO_SHOW_BAR_MS
-                }
-                Note::Cheated if is_new_note => now + CHEAT_BAR_MS,
-                _ => 0,
-            });
+            if let ms @ 1.. = self.bar_ms(seat) {
+                player.barred_until = player.barred_until.max(now + ms);
+            }
             if self.placings.is_none() {
                 steps.push(player.enter(&self.race, seat));
                 player.met.extend(keys.iter().filter(|&&it| it != key).map(face));

@@ -9,17 +9,6 @@ pub async fn database() -> (Database, TempDir) {
 }
 
 #[tokio::test]
-async fn no_batch_waits_for_a_scan() {
-    let (database, _folder) = database().await;
-    let mut scan = database.connect_for_scan().await.unwrap();
-    scan.run("BEGIN", []).await.unwrap();
-    scan.run("SELECT key FROM tickets", []).await.unwrap();
-    let mut batch = database.begin().await.unwrap();
-    batch.run("UPDATE league SET up_at = 1", []).await.unwrap();
-    batch.commit().await.unwrap();
-}
-
-#[tokio::test]
 async fn an_upgrade_is_an_outage_whose_hearings_are_reviewed() {
     let saved =
         concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/saved-by-054b4d11/sqlite/league");

@@ -11,7 +11,7 @@ use super::Connection;
 const STILL_RUNS: &str = "another program is using it, and its tables must be rewritten for this version. \
     Stop every older copy of the league, and start this one again";
 
-/// Every copy reads `tickets` ten times a second, from a tenth of a second after its start.
+/// Every older copy reads `tickets` ten times a second, from a tenth of a second after its start.
 const WATCH: Duration = Duration::from_secs(1);
 
 /// Fails if a copy of any earlier release is at work on the database. It changes nothing.

@@ -9,9 +9,9 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router, routing};
 use serde::Deserialize;
 use skidline_league_client::{
-    About, Board, Call, Done, Entry, Errands, KeptPaper, Leaderboard, Link, Lost, MOST_RECEIPTS,
-    PlayerPage, Problem, RacePage, Reached, Receipt, Relay, RelayRequest, Signed, Wait,
-    WithErrands, proof_id, unix_ms,
+    About, Board, Call, Done, Entry, Errands, HOME_HEADER, KeptPaper, Leaderboard, Link, Lost,
+    MOST_RECEIPTS, PlayerPage, Problem, RacePage, Reached, Receipt, Relay, RelayRequest, Signed,
+    Wait, WithErrands, proof_id, unix_ms,
 };
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
 use utoipa::{IntoParams, OpenApi};
@@ -19,7 +19,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::gate::{ByPlayer, LONG};
-use super::{Shared, race_id};
+use super::{Shared, name_of, race_id};
 use crate::board::{self, Cursor};
 use crate::queue::{self, Answer};
 use crate::refusal::Refusal;
@@ -28,7 +28,8 @@ use crate::{League, losses, modes, tables};
 const JSON: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/json")];
 const SIGNING: &str = "`Skidline KEY.TIME.NONCE.SIGNATURE`: the player's key, the league's time in milliseconds, 8 random bytes, \
     and Ed25519 over the lines `skidline league request`, the league's key, `METHOD PATH`, TIME and NONCE, followed by the body. \
-    Bytes are in hex. A request is good once, for 30 s.";
+    Bytes are in hex. A request is good once, for 30 s. \
+    If an answer has had the header `Skidline-Home: COPY`, put `.COPY` after the signature, and after NONCE in what is signed.";
 
 #[derive(OpenApi)]
 #[openapi(
@@ -61,6 +62,7 @@ pub fn router() -> Router<Arc<League>> {
         .routes(routes!(papers))
         .routes(routes!(paper))
         .routes(routes!(health))
+        .routes(routes!(ready))
         .routes(routes!(metrics))
         .split_for_parts();
     let scheme = SecurityScheme::ApiKey(ApiKey::Header(ApiKeyValue::with_description(
@@ -97,18 +99,30 @@ async fn enter(
     let seats = league.seats_of(&entry);
     let entering = async {
         entry.name = league.accounts.admit(&request.key, &entry).await?;
-        league.queue.enter(request.key, request.signed_at, entry, from).await
-    };
-    let (answer, errands) = league.run_errands(&request.key, errands, entering).await?;
-    Ok(match answer {
-        Answer::Called(signed) => {
-            let main: Signed = serde_json::from_str(&signed).or(Err(Refusal::Unavailable))?;
-            seats.inc();
-            Json(WithErrands { main, errands }).into_response()
+        match league.enter((request.key, request.signed_at), entry, from).await {
+            (Answer::Called(call), home) => Ok((Ok(call), home)),
+            (Answer::Waiting { since }, home) => {
+                Ok((Err(Wait { waited_ms: unix_ms() - since }), home))
+            }
+            (Answer::BarredUntil(time), _) => {
+                Err(Refusal::Barred((time - unix_ms()).max(0) / 1000 + 1))
+            }
+            (Answer::Missed, _) => Err(Refusal::Missed),
+            (Answer::Unavailable, _) => Err(Refusal::Unavailable),
         }
-        Answer::Waiting { since } => {
-            let main = Wait { waited_ms: unix_ms() - since };
-            (StatusCode::ACCEPTED, Json(WithErrands { main, errands })).into_response()
+    };
+    // In an outage any wait may be a long one.
+    let is_urgent = |it: &(Result<_, _>, _)| it.0.is_ok() || league.copies.outlasts;
+    let ((answer, home), errands) =
+        league.run_errands(&request.key, errands, entering, is_urgent).await?;
+    let home = [(HOME_HEADER, name_of(home))];
+    Ok(match answer {
+        Ok(main) => {
+            seats.inc();
+            (home, Json(WithErrands { main, errands })).into_response()
+        }
+        Err(main) => {
+            (StatusCode::ACCEPTED, home, Json(WithErrands { main, errands })).into_response()
         }
     })
 }
@@ -133,7 +147,8 @@ async fn relays(
     responses((status = 200, body = Object), (status = "4XX", body = Problem)))]
 async fn run_errands(State(league): Shared, request: ByPlayer) -> Result<Response, Refusal> {
     let WithErrands { main: (), errands } = request.read()?;
-    let (main, errands) = league.run_errands(&request.key, errands, async { Ok(()) }).await?;
+    let (main, errands) =
+        league.run_errands(&request.key, errands, async { Ok(()) }, |()| false).await?;
     Ok(Json(WithErrands { main, errands }).into_response())
 }
 
@@ -143,7 +158,7 @@ async fn run_errands(State(league): Shared, request: ByPlayer) -> Result<Respons
     (status = "4XX", body = Problem),
 ))]
 async fn leave(State(league): Shared, request: ByPlayer) -> Result<StatusCode, Refusal> {
-    let is_out = league.queue.leave(request.key, request.signed_at).await?;
+    let is_out = league.leave(request.key, request.signed_at).await?;
     is_out.then_some(StatusCode::NO_CONTENT).ok_or(Refusal::Called)
 }
 
@@ -158,7 +173,7 @@ async fn hand_in_result(
     Path(race): Path<String>,
     request: ByPlayer<LONG>,
 ) -> Result<Json<Signed>, Refusal> {
-    let (receipt, _) =
+    let receipt =
         league.counter.take_result(&race_id(race)?, &request.key, request.read()?).await?;
     Ok(Json(league.seal(&receipt)))
 }
@@ -247,8 +262,8 @@ async fn recall(State(league): Shared, request: ByPlayer<LONG>) -> Result<Status
     let call = request.read::<Signed>()?.open::<Call>(&league.public_key());
     let call = call.ok_or(Refusal::malformed("it is no call of this league"))?;
     call.roster.seat_of(&request.key).ok_or(Refusal::NoSeat)?;
-    league.fetch(losses::recall(&league, &call)).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let has_it = league.fetch(losses::recall(&league, &call)).await?;
+    has_it.then_some(StatusCode::NO_CONTENT).ok_or(Refusal::Archived)
 }
 
 /// Says where the race can be watched, live or again. Each seat has one link of each kind.
@@ -346,8 +361,8 @@ pub async fn race(
     State(league): Shared,
     Path(race): Path<String>,
 ) -> Result<Json<RacePage>, Refusal> {
-    let mut races = league.fetch(board::races(&league.database, &[race_id(race)?])).await?;
-    races.pop().map(Json).ok_or(Refusal::Unknown("race"))
+    let (race, if_absent) = (race_id(race.clone())?, league.counter.if_absent(&race));
+    league.fetch(board::races(&league.database, &[race])).await?.pop().map(Json).ok_or(if_absent)
 }
 
 /// The result that was counted, for `skidline verify`.
@@ -394,6 +409,16 @@ async fn health(State(league): Shared) -> Result<&'static str, Refusal> {
     let read = league.fetch(league.database.try_a_read());
     tokio::try_join!(read, league.gate.try_a_write(), league.counter.probe.try_a_paper())?;
     Ok("ok\n")
+}
+
+/// Whether a proxy should send players to this copy: it has the database, or can call races without it. It asks nothing of that.
+#[utoipa::path(get, path = "/ready", responses((status = 200, body = String), (status = 503, body = Problem)))]
+async fn ready(State(league): Shared) -> Result<&'static str, Refusal> {
+    if league.copies.is_ready() {
+        return Ok("ok\n");
+    }
+    league.database.servers.handle_failed_check();
+    Err(Refusal::Unavailable)
 }
 
 /// This copy's metrics, for Prometheus.

@@ -1,5 +1,8 @@
 //! Does what rides on a request. One that fails is only left out of the answer, and its player then uses its own route.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use skidline_league_client::{
     About, Done, Errands, HandedIn, MOST_RECEIPTS, Report, Signed, unix_ms,
 };
@@ -8,8 +11,10 @@ use skidline_sync::{PROTOCOL_VERSION, PublicKey};
 use super::race_id;
 use crate::League;
 use crate::refusal::Refusal;
-use crate::tables::Race;
 use crate::telemetry::Vouched;
+
+/// How long an entry's answer waits for those of the errands that need the database.
+const PATIENCE: Duration = Duration::from_millis(200);
 
 impl League {
     /// `main` begins once the result is counted, since a key may not queue before that.
@@ -18,17 +23,24 @@ impl League {
         key: &PublicKey,
         Errands { result, report, books, greets }: Errands,
         main: impl Future<Output = Result<T, Refusal>>,
+        is_urgent: impl Fn(&T) -> bool,
     ) -> Result<(T, Done), Refusal> {
-        let in_turn = async {
-            let (receipt, race) = self.receipt(key, result).await.unzip();
-            let (vouched, answer) = tokio::join!(self.vouch(key, report, race), main);
-            Ok((receipt, vouched, answer?))
-        };
+        let mut in_turn = pin!(async {
+            let receipt = self.receipt(key, result).await;
+            Ok::<_, Refusal>((receipt, main.await?))
+        });
         let reached = async {
             let is_asked = (1..=MOST_RECEIPTS).contains(&books.len());
-            Ok(if is_asked { self.counter.folios(books).await.ok() } else { None })
+            if is_asked { self.counter.folios(books).await.ok() } else { None }
         };
-        let ((receipt, vouched, answer), reached) = tokio::try_join!(in_turn, reached)?;
+        let mut beside = pin!(async { tokio::join!(self.vouch(key, report), reached) });
+        let ((receipt, answer), (vouched, reached)) = tokio::select! {
+            done = &mut beside => (in_turn.await?, done),
+            answer = &mut in_turn => match answer? {
+                it if is_urgent(&it.1) => (it, tokio::time::timeout(PATIENCE, beside).await.unwrap_or_default()),
+                it => (it, beside.await),
+            },
+        };
         // Only now, since the player sends it again after a refusal, and perhaps to another copy.
         vouched.into_iter().for_each(|it| self.count_report(key, it));
         Ok((answer, Done { receipt, reached, about: greets.then(|| self.about()) }))
@@ -45,30 +57,17 @@ impl League {
         }
     }
 
-    /// With the race, since a report is nearly always of the same.
-    async fn receipt(&self, key: &PublicKey, result: Option<HandedIn>) -> Option<(Signed, Race)> {
+    async fn receipt(&self, key: &PublicKey, result: Option<HandedIn>) -> Option<Signed> {
         let HandedIn { race, file } = result?;
         let (race, result) = (race_id(race).ok()?, serde_json::from_str(&file).ok()?);
-        let (receipt, race) = Box::pin(self.counter.take_result(&race, key, result)).await.ok()?;
-        Some((self.seal(&receipt), race))
+        Some(self.seal(&Box::pin(self.counter.take_result(&race, key, result)).await.ok()?))
     }
 
-    async fn vouch(
-        &self,
-        key: &PublicKey,
-        report: Option<Report>,
-        found: Option<Race>,
-    ) -> Option<Vouched> {
+    /// None unless `key` has a seat in its race.
+    async fn vouch(&self, key: &PublicKey, report: Option<Report>) -> Option<Vouched> {
         let report = report?;
-        let race = match found.filter(|it| it.id == report.race) {
-            Some(race) => race,
-            None => self.race_of(key, report.race.clone()).await?,
-        };
+        let race =
+            self.counter.roster_of(&race_id(report.race.clone()).ok()?, key).await.ok()?.race;
         Some(Vouched { report, build: race.build().ok()?, seats: race.names.len() })
-    }
-
-    /// None unless `key` has a seat in it.
-    async fn race_of(&self, key: &PublicKey, name: String) -> Option<Race> {
-        Some(self.counter.seat_in(&race_id(name).ok()?, key).await.ok()?.0)
     }
 }

@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::Result;
 use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request};
-use axum::http::{Method, header};
+use axum::http::{HeaderMap, Method, header};
 use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
 use serde::de::DeserializeOwned;
 use skidline_league_client::{Credentials, LONGEST_MESSAGE, unix_ms};
@@ -17,7 +17,9 @@ use skidline_sync::PublicKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::bodies::{Arriving, SlowLane};
+use super::spent::{Spent, Use};
 use crate::batch::{Batcher, By, Lane};
+use crate::copies::{self, Ask, Copies};
 use crate::database::{Database, Servers};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
@@ -50,7 +52,10 @@ pub struct Gate {
     longest_paper: usize,
     addresses: DefaultKeyedRateLimiter<IpAddr>,
     keys: DefaultKeyedRateLimiter<PublicKey>,
-    /// Answers whether each is new. They are in the database, or a replay could go to another copy.
+    copies: Arc<Copies>,
+    /// The nonces of the requests that name this copy.
+    pub spent: Spent,
+    /// Answers whether each of the rest is new. They are in the database, or a replay could go to another copy.
     nonces: Batcher<Nonce, bool>,
     slow: SlowLane,
     papers: Arc<Semaphore>,
@@ -63,13 +68,14 @@ impl Gate {
     pub fn new(
         settings: &Settings,
         league: PublicKey,
+        copies: &Arc<Copies>,
         database: &Database,
         metrics: &Metrics,
     ) -> Gate {
         let quota =
             |rate: NonZeroU32| Quota::per_second(rate).allow_burst(rate.saturating_mul(BURST));
         let per_key = NonZeroU32::new(settings.rate.get() / 3).unwrap_or(NonZeroU32::MIN);
-        let lane = Lane { name: "nonces", pace_ms: 20, most: 2000 };
+        let lane = Lane { name: "nonces", pace_ms: 15, most: 2000 };
         Gate {
             league,
             is_behind_proxy: settings.behind_proxy,
@@ -77,6 +83,8 @@ impl Gate {
             longest_paper: LONGEST_PAPER + PAPER_PER_SECOND * settings.longest_race() as usize,
             addresses: RateLimiter::keyed(quota(settings.rate)),
             keys: RateLimiter::keyed(quota(per_key)),
+            copies: copies.clone(),
+            spent: Spent::default(),
             nonces: Batcher::new(lane, database, metrics, spend),
             slow: SlowLane::default(),
             papers: Arc::new(Semaphore::new(MOST_PAPERS)),
@@ -112,7 +120,26 @@ impl Gate {
         self.nonces.ask_by(By::Check, Nonce { time: unix_ms(), id }).await.map(drop)
     }
 
+    /// Since when the database is known to have all that was confirmed.
+    pub fn opened(&self) -> Instant {
+        self.servers.last_changed().unwrap_or(self.opened)
+    }
+
+    /// Whether another copy has sent this `body` to this one, and for the first time.
+    pub fn admit_a_copy(&self, headers: &HeaderMap, body: &[u8]) -> Result<(), Refusal> {
+        let credentials = credentials(headers).ok_or(Refusal::Unsigned)?;
+        if credentials.key != self.league || !credentials.cover(&self.league, copies::PATH, body) {
+            return Err(Refusal::BadSignature);
+        } else if credentials.copy != Some(self.copies.name) {
+            return Err(Refusal::Misdirected);
+        }
+        let is_new =
+            is_fresh(credentials.time) && self.spent.spend(nonce(&credentials)) == Use::First;
+        is_new.then_some(()).ok_or(Refusal::Replayed)
+    }
+
     pub fn forget_the_idle(&self) {
+        self.spent.forget_before(unix_ms() - FRESH_MS as i64);
         self.addresses.retain_recent();
         self.keys.retain_recent();
     }
@@ -123,8 +150,7 @@ impl Gate {
     ) -> Result<ByPlayer<IS_LONG>, Refusal> {
         let longest = if IS_LONG { self.longest_paper } else { LONGEST_MESSAGE };
         let (head, body) = request.into_parts();
-        let header = head.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
-        let credentials: Option<Credentials> = header.and_then(|it| it.parse().ok());
+        let credentials = credentials(&head.headers);
         let mut body = Arriving::new(body, longest)?;
         let (body, used_early) = match body.promptly().await {
             Err(Refusal::Slow) => {
@@ -140,8 +166,16 @@ impl Gate {
         let credentials = credentials.ok_or(Refusal::Unsigned)?;
         let Credentials { key, time, .. } = credentials;
         // The signature is most of what a request costs, so one that can't be served goes before that.
-        if used_early.is_none() && self.nonces.is_swamped() {
-            return Err(self.servers.turn_away());
+        if used_early.is_none() && credentials.copy.is_none() {
+            if self.nonces.is_swamped() {
+                return Err(self.servers.turn_away());
+            }
+            // Newcomers go first, and before any paper has to. So they make no outage.
+            let is_pressed =
+                self.nonces.is_pressed() || self.papers.available_permits() < MOST_PAPERS / 2;
+            if is_pressed && !IS_LONG && !body.windows(6).any(|it| it == br#""file""#) {
+                return Err(Refusal::Unavailable);
+            }
         }
         let place = IS_LONG.then(|| self.papers.clone().try_acquire_owned());
         let _place = place.transpose().map_err(|_| self.servers.turn_away())?;
@@ -160,21 +194,46 @@ impl Gate {
 
     /// Refuses a request that is too old, or has been made before.
     async fn use_up(&self, credentials: Option<&Credentials>) -> Result<(), Refusal> {
-        let &Credentials { key, time, nonce, .. } = credentials.ok_or(Refusal::Unsigned)?;
-        let is_fresh = || {
-            let (now, opened) = (unix_ms(), self.servers.last_changed().unwrap_or(self.opened));
-            // Both clocks are rounded down.
-            let is_since_opening = time >= now - opened.elapsed().as_millis() as i64 - 1;
-            (is_since_opening && time.abs_diff(now) <= FRESH_MS).then_some(()).ok_or(Refusal::Stale)
+        let credentials = credentials.ok_or(Refusal::Unsigned)?;
+        let (time, nonce) = (credentials.time, nonce(credentials));
+        let Some(name) = credentials.copy else {
+            let is_fresh = || {
+                // Both clocks are rounded down.
+                let opened = unix_ms() - self.opened().elapsed().as_millis() as i64 - 1;
+                (time >= opened && is_fresh(time)).then_some(()).ok_or(Refusal::Stale)
+            };
+            is_fresh()?;
+            if !self.nonces.ask(nonce).await? {
+                return Err(Refusal::Replayed);
+            }
+            // While it waited, the nonce of its first use may have been swept.
+            return is_fresh();
         };
-        is_fresh()?;
-        let id = skidline_sync::Bytes::of(&[&key.0[..], &nonce.0].concat());
-        if !self.nonces.ask(Nonce { time, id }).await? {
-            return Err(Refusal::Replayed);
+        is_fresh(time).then_some(()).ok_or(Refusal::Stale)?;
+        let used = if name == self.copies.name {
+            self.spent.spend(nonce)
+        } else {
+            let peer = self.copies.find(|it| it.name == name).ok_or(Refusal::Misdirected)?;
+            self.copies.ask(&peer, &Ask::Spend(nonce)).await.or(Err(Refusal::Misdirected))?
+        };
+        match used {
+            Use::First => Ok(()),
+            Use::Again => Err(Refusal::Replayed),
+            Use::Forgotten => Err(Refusal::Misdirected),
         }
-        // While it waited, the nonce of its first use may have been swept.
-        is_fresh()
     }
+}
+
+fn credentials(headers: &HeaderMap) -> Option<Credentials> {
+    headers.get(header::AUTHORIZATION)?.to_str().ok()?.parse().ok()
+}
+
+fn nonce(&Credentials { key, time, nonce, .. }: &Credentials) -> Nonce {
+    Nonce { time, id: skidline_sync::Bytes::of(&[&key.0[..], &nonce.0].concat()) }
+}
+
+fn is_fresh(time: i64) -> bool {
+    time.abs_diff(unix_ms()) <= FRESH_MS
 }
 
 /// One household has a whole /64.

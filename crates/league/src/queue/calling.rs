@@ -1,113 +1,165 @@
-//! From tickets to signed rosters. A roster is in the database before anyone is told of it.
+//! From tickets to signed rosters. Nobody is told of one before the database has it, or else this copy's heir.
 
-use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use skidline_league_client::{Board, Call, Entrant, Mode, Signed, unix_ms};
 use skidline_net::fresh_life;
-use skidline_sync::PROTOCOL_VERSION;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::matching::{Rules, group};
-use super::stubs;
-use crate::database::{json, list};
-use crate::tables::{CalledLife, Race, SignedCall, Stub, Ticket};
+use super::{Ticket, saving};
+use crate::copies::Ask;
+use crate::tables::{Race, Stub, TermId};
 use crate::{League, Settings};
 
 /// From a call to its `start_by`.
 pub const START_WITHIN_MS: i64 = 9000;
+/// How often the matcher looks.
+pub const TICK_MS: i64 = 40;
 /// How long after its likely end the league remembers that a life has had its race, for a player who was cut off and asks again.
-const CALLED_KEPT_MS: i64 = 3_600_000;
+const CALLED_KEPT_MS: i64 = 2 * 3_600_000;
+/// And of how many lives of a key, at most. They are more than it has races of a minute in that time.
+const LIVES_KEPT: usize = 128;
+/// The races in a batch, and the batches that may wait for the database at once.
+const MOST_RACES: usize = 200;
+const MOST_BATCHES: usize = 3;
+/// How long a batch waits for the database, if there is an heir.
+const PATIENCE: Duration = Duration::from_millis(200);
 
-pub async fn make_races(league: &League) -> Result<()> {
-    let (now, settings) = (unix_ms(), &league.settings);
-    let (own, mut waiting) = league.queue.room.look();
-    league.metrics.waiting.set(own.len() as i64);
-    if waiting.len() < own.len() {
-        // Of too many it draws lots. The oldest might all be ones that match nobody.
-        let sql = "SELECT * FROM tickets WHERE since IS NOT NULL AND race IS NULL AND expires > $1
-            AND (SELECT 1 FROM players WHERE players.key = tickets.key AND barred_until > 0 AND barred_until > $1 LIMIT 1) IS NULL
-            ORDER BY random() LIMIT 10000";
-        let anyones: Vec<Ticket> =
-            league.database.connect_for_scan().await?.select(sql, [now.into()]).await?;
-        let mut left_out = league.queue.room.avoided(now);
-        left_out.extend(waiting.iter().map(|it| it.key));
-        waiting.extend(anyones.into_iter().filter(|it| !left_out.contains(&it.key)));
-    }
-    // In an upgrade, a copy of another version may have taken a ticket.
-    waiting.retain(|it| it.build.1 == PROTOCOL_VERSION);
-    let queue =
-        |mode: Mode| (Vec::from_iter(waiting.extract_if(.., |it| it.mode == mode.name)), mode);
-    let (queues, mut groups) =
-        (Vec::from_iter(settings.modes().into_iter().map(queue)), Vec::new());
-    for (waiting, mode) in &queues {
-        let rules = rules(settings, mode);
-        groups.extend(group(waiting, &rules, now).into_iter().map(|it| (mode, it)));
-    }
-    // So a slow copy holds no ticket but those of its own players' rivals.
-    groups.retain(|(_, group)| group.iter().any(|it| own.contains(&it.key)));
-    let grouped = BTreeSet::from_iter(groups.iter().flat_map(|it| &it.1).map(|it| it.key));
-    let left = queues.iter().flat_map(|it| &it.0).filter(|it| !grouped.contains(&it.key));
-    league.queue.room.pass_over(left, now);
-    if groups.is_empty() { Ok(()) } else { call_all(league, groups).await }
+/// One race's call, with all the rows that it changes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Made {
+    pub race: Race,
+    pub signed: Signed,
+    /// In seat order.
+    pub stubs: Vec<Stub>,
 }
 
-async fn call_all(league: &League, groups: Vec<(&Mode, Vec<&Ticket>)>) -> Result<()> {
-    let (room, mut transaction) = (&league.queue.room, league.database.begin().await?);
-    let keys = list(groups.iter().flat_map(|it| &it.1).map(|it| it.key));
-    let (held, now) = (stubs::lock_to_call(&mut transaction, keys).await?, unix_ms());
-
-    // A player may have left, been barred or been called by another copy since, or be asking again just now.
-    let is_free =
-        |ticket: &Ticket| held.get(&ticket.key).is_some_and(|it| it.lets_call(ticket, now));
-    let doubted = groups.iter().flat_map(|it| &it.1).filter(|it| !is_free(it));
-    let doubted = BTreeSet::from_iter(doubted.map(|it| it.key));
-    doubted.iter().for_each(|key| room.leave_to_the_table(key));
-    room.avoid(doubted, now);
-    let (mut groups, broken): (Vec<_>, Vec<_>) =
-        groups.into_iter().partition(|(_, group)| group.iter().all(|it| is_free(it)));
-    // The rest of those are matched again while they are held. Or copies that each got some of the same tickets would make no race.
-    let rest = Vec::from_iter(broken.chunk_by(|a, b| a.0 == b.0).map(|groups| {
-        let tickets = groups.iter().flat_map(|it| &it.1).filter(|it| is_free(it));
-        (groups[0].0, Vec::from_iter(tickets.map(|&it| it.clone())))
-    }));
-    for (mode, tickets) in &rest {
-        let again = group(tickets, &rules(&league.settings, mode), now);
-        groups.extend(again.into_iter().map(|it| (*mode, it)));
+impl Made {
+    pub fn term(&self) -> TermId {
+        self.stubs[0].holder
     }
+}
 
-    let (mut races, mut calls, mut called) = (Vec::new(), Vec::new(), Vec::new());
-    let mut lives = Vec::new();
-    for (mode, group) in &mut groups {
+pub async fn keep_calling(league: Arc<League>) -> Infallible {
+    let mut batches = JoinSet::new();
+    loop {
+        while let Some(ended) = match batches.len() >= league.database.at_once(MOST_BATCHES) {
+            true => batches.join_next().await,
+            false => batches.try_join_next(),
+        } {
+            ended.expect("no batch panics");
+        }
+        let began = Instant::now();
+        league
+            .metrics
+            .leases
+            .set(league.leases.room.sweep(league.database.absence.is_away()) as i64);
+        let groups = match_up(&league);
+        let (took, is_full) = (began.elapsed(), groups.len() == MOST_RACES);
+        if !groups.is_empty() {
+            batches.spawn(call_all(league.clone(), groups));
+        }
+        // A crowd that matches nobody gets no more than half of a core.
+        let pause = (2 * took).max(Duration::from_millis(if is_full { 0 } else { TICK_MS as u64 }));
+        sleep_until((began + pause).into()).await;
+    }
+}
+
+type Group = (Mode, Vec<(Arc<Ticket>, Stub)>);
+
+fn match_up(league: &League) -> Vec<Group> {
+    let (now, room, mut groups) = (unix_ms(), &league.leases.room, Vec::new());
+    let mut waiting = room.look(now);
+    league.metrics.waiting.set(waiting.len() as i64);
+    let mut modes = league.settings.modes();
+    // So that a full batch keeps no mode out for long.
+    fastrand::shuffle(&mut modes);
+    for mode in modes {
+        let its = Vec::from_iter(waiting.extract_if(.., |it| it.mode == mode.name));
+        let matched = group(&its, &rules(&league.settings, &mode), now);
+        let begun = matched.iter().filter_map(|it| Some((mode.clone(), room.begin_call(it, now)?)));
+        groups.extend(begun.take(MOST_RACES - groups.len()));
+    }
+    groups
+}
+
+async fn call_all(league: Arc<League>, groups: Vec<Group>) {
+    let (room, now, mut calls) = (&league.leases.room, unix_ms(), Vec::new());
+    for (mode, mut group) in groups {
         // Nobody can choose a seat by when they queue.
-        fastrand::shuffle(group);
-        let (race, call) = call(league, mode, group, now)?;
-        let stub = |(seat, it): (usize, &&Ticket)| Stub {
-            key: it.key,
-            life: it.life,
-            race: Some(race.id.clone()),
-            seat,
-            signed_at: it.signed_at.max(held[&it.key].signed_at),
-            // The race may be called off, but nobody can prove that it was.
-            held_until: race.due,
-            expires: race.due + CALLED_KEPT_MS,
-            since: None,
-        };
-        called.extend(group.iter().enumerate().map(stub));
-        lives.extend(
-            group.iter().map(|it| CalledLife { id: CalledLife::id(it), race: race.id.clone() }),
-        );
-        races.push(race);
-        calls.push(call);
+        fastrand::shuffle(&mut group);
+        let (tickets, mut stubs): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+        match call(&league, &mode, &Vec::from_iter(tickets.iter().map(|it| &**it)), now) {
+            Ok((race, signed)) => {
+                stubs.iter_mut().enumerate().for_each(|(seat, it)| seat_in(&race, seat, it));
+                calls.push(Made { race, signed, stubs });
+            }
+            Err(why) => {
+                league.metrics.failed("matching", why);
+                room.call_off(&stubs, |_| true);
+            }
+        }
     }
-    transaction.add(&races).await?;
-    transaction.add(&calls).await?;
-    transaction.put(&lives).await?;
-    stubs::replace(&mut transaction, &called).await?;
-    transaction.commit().await?;
-    league.metrics.rosters.inc_by(races.len() as u64);
-    groups.iter().flat_map(|it| &it.1).for_each(|ticket| room.call(ticket));
-    Ok(())
+    // A term may have ended while they were being matched. It has taken its guests with it.
+    if let Some(term) = calls.last().map(Made::term) {
+        calls.retain(|it| it.term() == term);
+        confirm(&league, term, calls.into(), now).await;
+    }
+}
+
+fn seat_in(race: &Race, seat: usize, stub: &mut Stub) {
+    (stub.race, stub.seat, stub.calls) = (race.id.clone(), seat, stub.calls + 1);
+    // The race may be called off, but nobody can prove that it was.
+    (stub.held_until, stub.expires) = (race.due, race.due + CALLED_KEPT_MS);
+    stub.lives.truncate(LIVES_KEPT);
+}
+
+/// Has the database take the `calls`, or else the heir, and lets them go out.
+async fn confirm(league: &League, term: TermId, calls: Arc<[Made]>, made_at: i64) {
+    let (room, backlog, database) = (&league.leases.room, &league.copies.backlog, &league.database);
+    let saving = database.unless_it_moves(saving::save_if_free(database, term, &calls));
+    let mut saving = Box::pin(league.metrics.timed("matching", saving));
+    let is_behind = database.absence.is_away() || backlog.age() > PATIENCE;
+    let answer = if is_behind { None } else { timeout(PATIENCE, &mut saving).await.ok() };
+    let owed = answer.as_ref().is_none_or(Option::is_none).then(|| backlog.owe(term, &calls));
+    let is_too_late = || unix_ms() > made_at + START_WITHIN_MS + 2000;
+    if let Some((heir, number)) = owed.flatten() {
+        drop(saving);
+        let mut saved = pin!(backlog.until_saved(number));
+        let kept = async {
+            let ask = Ask::Keep { term, number, calls: calls.to_vec() };
+            loop {
+                if let Some(heir) = league.copies.find(|it| it.name == heir)
+                    && league.copies.ask(&heir, &ask).await.is_ok_and(|is_kept: bool| is_kept)
+                {
+                    return;
+                }
+                sleep(PATIENCE).await;
+            }
+        };
+        tokio::select! { () = &mut saved => {}, () = kept => {} }
+        league.metrics.rosters.inc_by(calls.len() as u64);
+        return room.publish(calls.iter(), number, is_too_late());
+    }
+    // After a failure it may have been saved or not. The rows say which, once their leases are taken anew.
+    let doubted = match answer {
+        Some(answer) => answer,
+        None => saving.await,
+    };
+    let is_doubted = |key: &_| doubted.as_ref().is_none_or(|it| it.contains(key));
+    let (broken, whole): (Vec<_>, Vec<_>) =
+        calls.iter().partition(|it| it.stubs.iter().any(|it| is_doubted(&it.key)));
+    league.metrics.rosters.inc_by(whole.len() as u64);
+    room.publish(whole.into_iter(), 0, is_too_late());
+    broken.into_iter().for_each(|it| room.call_off(&it.stubs, is_doubted));
 }
 
 fn rules(settings: &Settings, mode: &Mode) -> Rules {
@@ -119,7 +171,7 @@ fn rules(settings: &Settings, mode: &Mode) -> Rules {
     }
 }
 
-fn call(league: &League, mode: &Mode, group: &[&Ticket], now: i64) -> Result<(Race, SignedCall)> {
+fn call(league: &League, mode: &Mode, group: &[&Ticket], now: i64) -> Result<(Race, Signed)> {
     let (id, seconds) = (format!("{}{}", Race::id_at(now), fresh_life()), mode.seconds);
     let (build, protocol) = &group[0].build;
     let roster = json!({
@@ -143,6 +195,5 @@ fn call(league: &League, mode: &Mode, group: &[&Ticket], now: i64) -> Result<(Ra
         relays: relays.nearest(&delays, &id, seconds),
         introducer: relays.introducer(),
     };
-    let race = Race::called(&call, now);
-    Ok((race, SignedCall { race: id, signed: json(&Signed::seal(&league.key, &call)) }))
+    Ok((Race::called(&call, now), Signed::seal(&league.key, &call)))
 }

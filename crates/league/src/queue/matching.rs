@@ -1,12 +1,14 @@
 //! Who races whom. Each pair has a cost, and the longer a player has waited, the more a race may cost.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use skidline_league_client::{FURTHEST_MS, ICE};
 use skidline_protocol::wire::quorum;
 
+use super::Ticket;
 use super::distance::{Atlas, Place};
-use crate::tables::{Ticket, face};
+use crate::tables::face;
 
 /// A cost of 1 is borne at once, and each further 1 after this long.
 const WAIT_MS: f64 = 2000.0;
@@ -24,7 +26,7 @@ const MOST_MEETINGS: usize = 3;
 /// How many on each side of a player's rating are looked at.
 const NEIGHBOURS: usize = 48;
 /// How long a player picks only among those who are nearest to the same region.
-const AT_HOME_MS: i64 = 5000;
+pub const AT_HOME_MS: i64 = 5000;
 
 pub struct Rules {
     pub full: usize,
@@ -50,8 +52,9 @@ struct Party<'a> {
 }
 
 /// Those of which every member is waiting. Of too many with one code, the first to come are one party.
-fn parties(waiting: &[Ticket]) -> Vec<Party<'_>> {
-    let (mut atlas, mut by_age) = (Atlas::default(), Vec::from_iter(waiting));
+fn parties(waiting: &[impl Borrow<Ticket>]) -> Vec<Party<'_>> {
+    let (mut atlas, mut by_age) =
+        (Atlas::default(), Vec::<&Ticket>::from_iter(waiting.iter().map(Borrow::borrow)));
     by_age.sort_by_key(|it| it.since);
     let (mut forming, mut whole) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     for ticket in by_age {
@@ -78,7 +81,11 @@ fn can_reach(a: &Ticket, b: &Ticket) -> bool {
 }
 
 /// The races that can be made now. Whoever has waited longest gets the first pick.
-pub fn group<'a>(waiting: &'a [Ticket], rules: &Rules, now: i64) -> Vec<Vec<&'a Ticket>> {
+pub fn group<'a>(
+    waiting: &'a [impl Borrow<Ticket>],
+    rules: &Rules,
+    now: i64,
+) -> Vec<Vec<&'a Ticket>> {
     let parties = parties(waiting);
     let (mut pools, mut groups) = (BTreeMap::<_, BTreeMap<_, Vec<_>>>::new(), Vec::new());
     for it in &parties {

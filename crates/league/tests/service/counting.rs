@@ -27,7 +27,10 @@ async fn a_result_counts_once_however_often_and_wherever_it_is_sent() {
     let mut folios = Vec::from_iter(receipts.iter_mut().map(|it| it.folio.take().unwrap()));
     folios.sort_by_key(|it| (it.book, it.number));
     folios.dedup();
-    assert_eq!(folios.len(), files.len());
+    // Copies that come together are filed together.
+    assert!(folios.len() <= files.len(), "{folios:?}");
+    let kept = &field.papers(&race).await[0];
+    assert_eq!(kept["signatures"].as_object().unwrap().len(), 8);
     receipts.dedup();
     assert_eq!(
         Vec::from_iter(receipts.iter().map(|it| (it.state, it.result))),

@@ -11,7 +11,7 @@ use skidline_league::trials::Notary;
 use skidline_league::{League, Switch};
 use skidline_league_client::{
     BlockingClient, CHECK_EVERY, Client, Credentials, Entry, Error, ICE, MOST_RECEIPTS, PaperKind,
-    RECENT, Receipt, Receipts, Signed, WAIT_FOR_A_RIDE, http_client, unix_ms,
+    RECENT, Receipt, Receipts, Signed, http_client, unix_ms,
 };
 use skidline_net::{DataFolder, fresh_key, read_key};
 use skidline_sync::{Config, Finality, RaceResult, Roster, SecretKey, Summary};
@@ -155,7 +155,7 @@ async fn a_full_batch_of_receipts_in_doubt_is_soon_followed_by_the_next() {
 }
 
 #[tokio::test]
-async fn races_of_two_to_twelve_count_and_only_the_first_seat_makes_a_request_besides_its_entry() {
+async fn races_of_two_to_twelve_count_and_no_receipt_waits_for_an_entry() {
     let trial = |seats: usize| async move {
         let field = Field::open(&format!("--seats {seats}")).await;
         let mut members = members(&field);
@@ -174,7 +174,7 @@ async fn races_of_two_to_twelve_count_and_only_the_first_seat_makes_a_request_be
         let places = Vec::from_iter(field.placings(&first).await.iter().filter_map(|it| it.place));
         assert_eq!(places, Vec::from_iter(1..=seats as i64));
         assert_eq!(sum(&field, "league_summaries_total").await, seats as f64);
-        assert_eq!(requests(&field, "races/{race}/result").await, 1.0);
+        assert_eq!(requests(&field, "races/{race}/result").await, seats as f64);
     };
     tokio::join!(trial(2), trial(9), trial(12));
 }
@@ -251,14 +251,6 @@ async fn an_answer_from_before_a_receipt_puts_it_in_no_doubt() {
 }
 
 #[tokio::test]
-async fn a_result_that_waits_for_a_ride_puts_off_no_check() {
-    let field = Field::open("--seats 2").await;
-    let (Member { client, .. }, race, _) = well_into_a_race(&field).await;
-    let waiting = client.wait_for_a_ride(race.id(), b"a result");
-    assert_eq!(tokio::time::timeout(WAIT_FOR_A_RIDE / 2, waiting).await, Ok(true));
-}
-
-#[tokio::test]
 async fn an_errand_of_the_wrong_form_costs_neither_the_race_nor_another_errand() {
     let field = Field::open("--seats 2").await;
     let enter = async |errands: &str| {
@@ -309,10 +301,11 @@ async fn a_player_who_queues_no_more_still_hands_in_and_reports_and_is_told_of_a
     // This one only looks at the result.
     hand_in(&members[3], &file).await.unwrap();
     assert_eq!(field.places(&race).await, "1234");
-    let Member { key, client, receipts } = &mut members[0];
-    client.report(race.id(), Summary::default());
-    client.stop_waiting();
-    receipts.check_if_due(client, key).await.unwrap();
+    members[0].client.report(race.id(), Summary::default());
+    for Member { key, client, receipts } in &mut members {
+        client.stop_waiting();
+        receipts.check_if_due(client, key).await.unwrap();
+    }
     let never_began =
         r#"league_summaries_total{build="other",region="other",ending="never_began"}"#;
     assert_eq!((sum(&field, never_began).await, requests(&field, "errands").await), (4.0, 4.0));

@@ -19,14 +19,15 @@ use skidline_sync::{
 };
 use tempfile::TempDir;
 use tokio::net::TcpListener;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
-use crate::requests::send;
+use crate::requests::{send, text};
 
 pub struct Field {
     pub copies: [Client; 2],
     pub urls: [String; 2],
     pub settings: Settings,
+    tasks: [AbortHandle; 2],
     _folder: TempDir,
 }
 
@@ -46,8 +47,14 @@ impl Field {
     pub async fn open_in(folder: TempDir, database: Option<String>, flags: &str) -> Field {
         let mut settings = settings(flags);
         (settings.data, settings.database) = (folder.path().into(), database);
-        let [(a, one), (b, other)] = [serve(&settings).await, serve(&settings).await];
-        Field { copies: [one, other], urls: [a, b], settings, _folder: folder }
+        let [(a, one, its), (b, other, theirs)] = [start(&settings).await, start(&settings).await];
+        Field {
+            copies: [one, other],
+            urls: [a, b],
+            settings,
+            tasks: [its, theirs],
+            _folder: folder,
+        }
     }
 
     /// Waits for the first note of uptime, which takes a request.
@@ -58,12 +65,50 @@ impl Field {
         self.until_found("SELECT id FROM league WHERE up_at > 0").await;
     }
 
-    /// Turns to two new copies on the same database.
+    /// Kills both copies, and starts two others on the same database.
     pub async fn start_again(&mut self, flags: &str) {
         let Settings { data, database, .. } = self.settings.clone();
         self.settings = Settings { data, database, ..settings(flags) };
-        let [(a, one), (b, other)] = [serve(&self.settings).await, serve(&self.settings).await];
-        (self.copies, self.urls) = ([one, other], [a, b]);
+        self.restart().await;
+    }
+
+    /// The same, with the flags that they had.
+    pub async fn restart(&mut self) {
+        (0..2).for_each(|it| self.kill(it));
+        let [(a, one, its), (b, other, theirs)] =
+            [start(&self.settings).await, start(&self.settings).await];
+        (self.copies, self.urls, self.tasks) = ([one, other], [a, b], [its, theirs]);
+    }
+
+    pub fn kill(&self, copy: usize) {
+        self.tasks[copy].abort();
+    }
+
+    /// A metric that has no labels.
+    pub async fn metric(&self, copy: usize, name: &str) -> usize {
+        let (all, name) = (text(&self.urls[copy], "/metrics").await, format!("league_{name} "));
+        all.lines().find_map(|it| it.strip_prefix(&name)).unwrap().parse().unwrap()
+    }
+
+    /// The tickets that could be called.
+    pub async fn waiting(&self) -> usize {
+        self.metric(0, "waiting").await + self.metric(1, "waiting").await
+    }
+
+    pub async fn until_waiting(&self, count: usize) {
+        until("so many in the queue", async || self.waiting().await == count).await;
+    }
+
+    /// The race of `keys`, of which the first is called after its one request, and so is never given its call.
+    pub async fn race_without_the_first(&self, keys: &[SecretKey]) -> Race {
+        let first = async {
+            self.until_waiting(keys.len() - 1).await;
+            self.ask_once(&keys[0]).await;
+        };
+        let (roster, call) = tokio::join!(first, self.signed_calls(None, &keys[1..])).1.remove(0);
+        let mut keys = keys.to_vec();
+        keys.sort_by_key(|key| roster.seat_of(&key.public()).unwrap());
+        Race { roster, call, keys }
     }
 
     /// Queues each of `keys`, at one copy or the other, until it is called.
@@ -309,14 +354,18 @@ pub fn settings(flags: &str) -> Settings {
 }
 
 pub async fn serve(settings: &Settings) -> (String, Client) {
+    let (url, client, _) = start(settings).await;
+    (url, client)
+}
+
+async fn start(settings: &Settings) -> (String, Client, AbortHandle) {
     let (league, listener) = (
         League::open(settings.clone()).await.unwrap(),
         TcpListener::bind("127.0.0.1:0").await.unwrap(),
     );
     let url = format!("http://{}", listener.local_addr().unwrap());
     let client = Client::new(http_client(None).unwrap(), &url, league.public_key());
-    tokio::spawn(league.serve(listener));
-    (url, client)
+    (url, client, tokio::spawn(league.serve(listener)).abort_handle())
 }
 
 pub async fn pool_of(settings: &Settings) -> sqlx::AnyPool {

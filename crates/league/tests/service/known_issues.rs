@@ -92,36 +92,13 @@ async fn a_key_is_not_called_again_while_its_race_runs_over_its_time() {
 #[tokio::test]
 #[should_panic(expected = "known issue L8")]
 async fn a_process_that_has_died_in_the_queue_unnoticed_is_not_called() {
-    let (field, dead, rival) = (Field::open("--seats 2").await, keys(1).remove(0), keys(1));
-    // However slow this machine is, the rival comes within the ticket's 5 s.
-    while field.count("SELECT key FROM tickets").await == 0 {
-        field.ask_once(&dead).await;
-        field.sql("UPDATE tickets SET expires = expires + 600000").await;
+    let field = Field::open("--seats 2").await;
+    // On a busy machine its ticket may lapse before the rival comes.
+    for _ in 0..20 {
+        field.ask_once(&fresh_key()).await;
+        let called = timeout(Duration::from_secs(4), field.call(&keys(1))).await;
+        assert!(called.is_err(), "known issue L8: a dead process is called");
     }
-    let called = timeout(Duration::from_secs(120), field.call(&rival)).await;
-    assert!(called.is_err(), "known issue L8: a dead process is called");
-}
-
-/// A player's call is lost on its way, and then with the database. So it asks again with the same life.
-#[tokio::test]
-#[should_panic(expected = "known issue L28")]
-async fn an_old_database_calls_no_life_that_has_been_called_before() {
-    let (field, key, its) = (Field::open("--seats 2").await, keys(1).remove(0), entry(""));
-    let call = async || {
-        let ask = async {
-            loop {
-                match field.copies[0].queue(&key, &its).await {
-                    Ok(None) => {}
-                    answer => return answer.ok().flatten().map(|it| it.text),
-                }
-            }
-        };
-        let rival = keys(1);
-        tokio::join!(ask, timeout(Duration::from_secs(120), field.call(&rival))).0
-    };
-    let first = call().await.unwrap();
-    field.sql("DELETE FROM tickets; DELETE FROM calls; DELETE FROM lives; DELETE FROM races").await;
-    assert!(call().await.is_none_or(|it| it == first), "known issue L28: a life is in two rosters");
 }
 
 /// The status that a request gets from the second copy, once the first has carried it out and `sql` has run.
@@ -141,7 +118,7 @@ async fn sent_again_after(sql: &str) -> u16 {
     }
 }
 
-/// As when its machine goes back to a snapshot, with its memory. The second copy has never seen the request.
+/// As when its machine goes back to a snapshot, with its memory. The request names no copy, and the second has never seen it.
 #[tokio::test]
 #[should_panic(expected = "known issue L28")]
 async fn a_request_is_good_once_though_the_database_goes_back_under_running_copies() {

@@ -1,9 +1,10 @@
 //! Two copies of the service on real sockets, over one database.
 //!
 //! That is SQLite, unless `SKIDLINE_TEST_POSTGRES` names a server on which each test may make a database, as in `.ci/league`.
-//! With `SKIDLINE_TEST_ERRANDS` set, each result that can rides on a request, as most do in service.
+//! With `SKIDLINE_TEST_ERRANDS` set, each result that can rides on a request.
 
 mod abandoned;
+mod archive;
 mod cheating_teams;
 mod counting;
 mod errands;
@@ -12,8 +13,10 @@ mod finality;
 mod handing_in;
 mod keeping;
 mod known_issues;
+mod leases;
 mod long;
 mod modes;
+mod outages;
 mod pages;
 mod postgres;
 mod proofs;

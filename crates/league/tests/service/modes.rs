@@ -72,7 +72,7 @@ async fn a_key_is_held_and_barred_in_every_mode() {
     let (field, all) = (Field::open("--seats 3 --mode duel:seats=2,seconds=3600").await, keys(2));
     let (duel, copy) = (field.race_in(Some("duel"), &all).await, &field.copies[0]);
     assert!(copy.queue(&all[0], &entry("")).await.unwrap().is_none());
-    assert_eq!(field.count("SELECT key FROM tickets WHERE race IS NULL").await, 0);
+    assert_eq!(field.waiting().await, 0);
 
     finish(&field, &duel, &all[0]).await;
     field.proof(&duel, &duel.start().late_proof(vec![duel.start().fork(seat(0))])).await.unwrap();

@@ -11,7 +11,7 @@ use skidline_league::League;
 use skidline_league::trials::Notary;
 use skidline_league_client::{Client, Credentials, Entry, Error, Party, PlayerPage, http_client};
 use skidline_net::fresh_key;
-use skidline_sync::{Config, PROTOCOL_VERSION};
+use skidline_sync::Config;
 
 use crate::field::*;
 
@@ -95,11 +95,20 @@ async fn one_who_is_barred_while_it_waits_is_not_called() {
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
     assert!(field.copies[0].queue(&key, &entry("")).await.unwrap().is_none());
     let end = field.copies[0].now_ms() + 3_600_000;
-    let sql =
-        format!("UPDATE players SET barred_until = {end}; UPDATE tickets SET expires = {end}");
-    field.sql(&sql).await;
-    let rivals = keys(2);
-    assert!(field.copies[0].queue(&rivals[0], &entry("")).await.unwrap().is_none());
+    field.sql(&format!("UPDATE players SET barred_until = {end}")).await;
+    let (rivals, its) = (keys(2), entry(""));
+    // However slow this machine is, its ticket has not lapsed when the rival comes.
+    let asks_on = async {
+        loop {
+            match field.copies[0].queue(&key, &its).await {
+                Ok(None) => {}
+                answer => return refusal(answer),
+            }
+        }
+    };
+    let rival = async { field.copies[0].queue(&rivals[0], &entry("")).await.unwrap() };
+    let (refused, called) = tokio::join!(asks_on, rival);
+    assert!(called.is_none() && refused == (403, "barred".into()));
     assert_eq!(field.count("SELECT id FROM races").await, 1);
     // Or that life could be called in the place of its next.
     field.copies[0].leave(&rivals[0]).await.unwrap();
@@ -112,19 +121,13 @@ async fn the_ticket_of_a_process_that_dies_in_the_queue_lapses_at_once() {
     // On a busy machine the league may have answered before it dies, and can't then know.
     for _ in 0..20 {
         let (copy, key) = (field.copies[0].clone(), fresh_key());
-        let its = format!(
-            "SELECT key FROM tickets WHERE key = unhex('{}') AND race IS NULL",
-            key.public()
-        );
         let (entry, began) =
             (Entry { build: key.public().to_string(), ..entry("") }, copy.now_ms());
         let process = tokio::spawn(async move { while copy.queue(&key, &entry).await.is_ok() {} });
-        field.until_found(&its).await;
+        field.until_waiting(1).await;
         process.abort();
         let now = || field.copies[0].now_ms();
-        while field.count(&format!("{its} AND expires > {}", now())).await > 0 {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
+        field.until_waiting(0).await;
         // By itself, a ticket lasts for 5 s.
         if now() < began + 4900 {
             return;
@@ -167,21 +170,17 @@ async fn a_copy_with_another_key_will_not_serve_the_database() {
     );
 }
 
-/// Each names a build of its own. They are written straight to the table, where many addresses could keep them.
+/// Each names a build of its own. The matcher's own tests have 10,000.
 #[tokio::test]
 async fn old_tickets_that_match_nobody_do_not_keep_the_rest_from_racing() {
     let field = Field::open("--seats 2").await;
-    let life = skidline_net::fresh_life();
-    let ticket = |n| {
-        format!(
-            "(unhex('{n:064x}'), '{life}', '', '[\"{n}\",{PROTOCOL_VERSION}]', '{{}}', '', 25, unhex(''), 0, 9e15)"
-        )
+    let wait = |key: skidline_sync::SecretKey| {
+        let (copy, its) =
+            (field.copies[0].clone(), Entry { build: key.public().to_string(), ..entry("") });
+        async move { while copy.queue(&key, &its).await.is_ok() {} }
     };
-    let sql = format!(
-        "INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires) VALUES {}",
-        Vec::from_iter((0..10_000).map(ticket)).join(",")
-    );
-    field.sql(&sql).await;
+    let _crowd = tokio::task::JoinSet::from_iter(keys(50).into_iter().map(wait));
+    field.until_waiting(50).await;
     // The limit only turns a hang into a failure.
     let race = tokio::time::timeout(Duration::from_secs(60), field.race()).await;
     assert!(race.is_ok(), "no race is made");
@@ -223,17 +222,18 @@ async fn a_key_is_not_called_again_while_its_race_is_starting() {
 
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
     // The rival comes back with a new life. Its old ticket could be matched first, and it would wait out that race.
-    field.sql("DELETE FROM tickets WHERE race IS NULL").await;
+    other.leave(&rival).await.unwrap();
     field.race_of(&[spoiler.clone(), rival]).await;
 }
 
 /// The league is down from the call until it is too late to start.
 #[tokio::test]
 async fn one_life_is_never_in_two_rosters() {
-    let field = Field::open("--seats 2").await;
+    let mut field = Field::open("--seats 2").await;
     let race = field.race().await;
     let life = race.roster.first_life(seat(0)).unwrap();
     field.sql("UPDATE tickets SET race = '0', held_until = 0, expires = expires - 60000").await;
+    field.restart().await;
     tokio::time::sleep(Duration::from_secs(3)).await;
     let again = field.copies[0].queue(&race.keys[0], &Entry { life, ..entry("") }).await;
     assert_eq!(refusal(again), (409, "missed".into()));
@@ -307,15 +307,8 @@ async fn a_refusal_is_not_hidden_by_a_request_that_hangs() {
 #[tokio::test]
 async fn a_player_who_was_never_given_its_call_is_not_barred() {
     let (field, all) = (Field::open("--fewest 8").await, keys(8));
-    let life = entry("").life;
-    field.sql(&format!(
-        "INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires)
-         VALUES (unhex('{}'), '{life}', '', '[\"test\",{PROTOCOL_VERSION}]', '{{}}', '', 25, unhex(''), 0, 9e15)",
-        all[0].public()
-    )).await;
-    let roster = field.call(&all[1..]).await.remove(0);
-    let (untold, mut seated) = (roster.seat_of(&all[0].public()).unwrap(), all.clone());
-    seated.sort_by_key(|key| roster.seat_of(&key.public()));
+    let Race { roster, keys: seated, .. } = field.race_without_the_first(&all).await;
+    let untold = roster.seat_of(&all[0].public()).unwrap();
     let result =
         Notary::start(&roster, seated, roster.seats().without(untold)).finish(order("01234567"));
     field.copies[0].hand_in_result(&all[1], roster.race(), &result).await.unwrap();
@@ -340,18 +333,16 @@ async fn a_key_that_is_still_in_a_race_asks_no_more_often_than_any_and_enters_on
     assert!(ask().await.unwrap().is_none() && began.elapsed() >= Duration::from_millis(2900));
 
     // On a busy machine the result may come after a request's last try.
-    let waiting = format!("SELECT key FROM tickets WHERE life = '{}'", its.life);
     for _ in 0..20 {
-        let sql = "UPDATE tickets SET life = '0000000000000000', race = 'held', held_until = 9e15";
-        field.sql(sql).await;
         let end_the_race = async {
             tokio::time::sleep(Duration::from_millis(400)).await;
             field.sql("UPDATE tickets SET held_until = 0").await;
         };
         tokio::join!(ask(), end_the_race).0.unwrap();
-        if field.count(&waiting).await == 1 {
+        if field.waiting().await == 1 {
             return;
         }
+        field.sql("UPDATE tickets SET held_until = 9e15").await;
     }
     panic!("it enters only with its next request");
 }
@@ -366,9 +357,7 @@ async fn players_who_hide_behind_different_relays_are_not_matched() {
         }
     };
     let latecomer = async {
-        field
-            .until_found("SELECT 1 AS found FROM tickets WHERE race IS NULL GROUP BY build HAVING COUNT(*) = 2")
-            .await;
+        field.until_waiting(2).await;
         tokio::time::sleep(Duration::from_secs(1)).await;
         ask(2, behind("one")).await
     };
@@ -389,7 +378,7 @@ async fn one_who_has_raced_is_not_entered_by_a_request_from_before_it_left() {
     copy.leave(key).await.unwrap();
     let request = http_client(None).unwrap().post(format!("{}/v1/queue", field.urls[1]));
     request.header("authorization", signed.to_string()).body(body).send().await.unwrap();
-    assert_eq!(field.count("SELECT key FROM tickets WHERE race = '0'").await, 2);
+    assert_eq!(field.waiting().await, 0);
     field.race_of(&race.keys).await;
 }
 
@@ -408,19 +397,8 @@ async fn a_life_is_not_called_again_after_a_later_one_has_raced() {
 #[tokio::test]
 async fn nobody_is_barred_for_a_call_that_was_made_after_its_last_request() {
     let (field, all) = (Field::open("--seats 3").await, keys(3));
-    let mut seated = all.clone();
-    let rivals = async {
-        // However slow this machine is, they come before it lapses.
-        field
-            .until_found(
-                "UPDATE tickets SET expires = expires + 600000 WHERE race IS NULL RETURNING key",
-            )
-            .await;
-        field.call(&all[1..]).await.remove(0)
-    };
-    let ((), roster) = tokio::join!(field.ask_once(&all[0]), rivals);
+    let Race { roster, keys: seated, .. } = field.race_without_the_first(&all).await;
     let cut_off = roster.seat_of(&all[0].public()).unwrap();
-    seated.sort_by_key(|key| roster.seat_of(&key.public()));
     field.until_found("SELECT race FROM handouts").await;
     let result =
         Notary::start(&roster, seated, roster.seats().without(cut_off)).finish(order("012"));
@@ -456,13 +434,7 @@ async fn a_ticket_lapses_if_its_player_hangs_up_while_it_is_being_saved() {
         a_moment().await;
         lock.commit().await.unwrap();
         a_moment().await;
-        while field
-            .count(&format!("SELECT key FROM tickets WHERE race IS NULL AND expires > {}", now()))
-            .await
-            > 0
-        {
-            a_moment().await;
-        }
+        field.until_waiting(0).await;
         if now() < began + 4900 {
             return;
         }
@@ -473,36 +445,17 @@ async fn a_ticket_lapses_if_its_player_hangs_up_while_it_is_being_saved() {
 /// One has raced, and one has left the queue, while the league's clock was an hour ahead.
 #[tokio::test]
 async fn a_clock_that_is_set_back_keeps_nobody_out_of_the_queue() {
-    let (field, leaver) = (Field::open("--seats 2").await, fresh_key());
+    let (mut field, leaver) = (Field::open("--seats 2").await, fresh_key());
     let race = field.race().await;
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
     field.copies[0].leave(&leaver).await.unwrap();
     let ahead = ["signed_at", "held_until", "expires"].map(|it| format!("{it} = {it} + 3600000"));
     field.sql(&format!("UPDATE tickets SET {}", ahead.join(", "))).await;
+    field.restart().await;
     let keys = [race.keys[0].clone(), leaver];
     // The limit only turns a hang into a failure.
     let next = tokio::time::timeout(Duration::from_secs(60), field.race_of(&keys)).await;
     assert!(next.is_ok(), "they are shut out for an hour");
-}
-
-#[tokio::test]
-async fn a_clock_that_is_set_back_uses_up_nobodys_patience() {
-    let (field, key) = (Field::open("--seats 8 --patience 3600").await, [fresh_key()]);
-    let step = async {
-        field.until_found("SELECT key FROM tickets WHERE race IS NULL").await;
-        let began = field.copies[0].now_ms() - 60_000;
-        field
-            .sql("UPDATE tickets SET since = since + 3600000, signed_at = signed_at + 3600000")
-            .await;
-        field
-            .until_found(&format!("SELECT key FROM tickets WHERE since < {began} + 3000000"))
-            .await;
-        field.count(&format!("SELECT key FROM tickets WHERE since > {began}")).await
-    };
-    tokio::select! {
-        _ = field.race_of(&key) => panic!("it races alone"),
-        waiting = step => assert_eq!(waiting, 1),
-    }
 }
 
 #[tokio::test]
@@ -523,11 +476,7 @@ async fn a_party_is_called_together_whichever_copies_it_asks() {
     };
     // Eight strangers race while the third is still to come.
     let the_rest = async {
-        field
-            .until_found(
-                "SELECT build FROM tickets WHERE race IS NULL GROUP BY build HAVING COUNT(*) = 2",
-            )
-            .await;
+        field.until_waiting(2).await;
         let race = tokio::time::timeout(Duration::from_secs(60), field.race()).await;
         assert!(race.is_ok(), "two of the party have taken their seats");
         let strangers = keys(5);

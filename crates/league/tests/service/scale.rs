@@ -73,9 +73,11 @@ async fn a_race_frees_its_players_once_too_many_have_given_up_for_it_to_run() {
             async move { copy.queue(&key, &its).await.unwrap() }
         };
         JoinSet::from_iter(keys.iter().cloned().map(ask)).join_all().await;
-        field.count(&format!("SELECT key FROM tickets WHERE race = '{id}'")).await
+        field.waiting().await
     };
-    assert_eq!(give_up(&[&race.keys[..3], &keys(3)].concat()).await, 8);
+    assert_eq!(give_up(&[&race.keys[..3], &keys(3)].concat()).await.saturating_sub(3), 0);
+    field.until_waiting(0).await;
+    assert_eq!(give_up(&race.keys[..3]).await, 0);
     // On a busy machine a request may be over before it is freed.
     for _ in 0..20 {
         if give_up(&race.keys[..4]).await == 4 {

@@ -172,3 +172,10 @@ mod known_issues {
         assert!(!races(&waiting, &PAIRS, 3600).is_empty(), "known issue L36: it waits for ever");
     }
 }
+
+#[test]
+fn ten_thousand_old_tickets_that_match_nobody_do_not_keep_the_rest_from_racing() {
+    let old = |n: u32| Ticket { build: (n.to_string(), 0), since: -1, ..Ticket::default() };
+    let waiting = Vec::from_iter((0..10_000).map(old).chain(queue::<2>(|_, _| {})));
+    assert_eq!(races(&waiting, &PAIRS, 0), [[0, 1]]);
+}

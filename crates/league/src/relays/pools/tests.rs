@@ -66,7 +66,7 @@ fn six_hundred_relays_are_evenly_loaded_by_copies_that_share_nothing_also_when_s
         (0..30).for_each(|it| world.silence(it, is_silent));
         world.pass(minutes);
         let (used, least, most) = world.spread();
-        println!("{used} relays have from {least:.2} to {most:.2} of an even load");
+        skidline_terminal::say!("{used} relays have from {least:.2} to {most:.2} of an even load");
         assert!(used == relays && least > 1.0 / 1.3 && most < 1.3);
     }
 }

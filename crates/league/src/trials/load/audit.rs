@@ -18,7 +18,7 @@ use crate::trials::fill;
 
 pub async fn check(load: &Arc<Load>, books: Books) -> Result<bool> {
     let Books { players: ours, confirmed, mut faults, .. } = books;
-    let readers = Arc::new(Semaphore::new(8 * load.copies.len()));
+    let readers = Arc::new(Semaphore::new(64));
     let before = |key: &PublicKey| ours[key].number.map(fill::form).unwrap_or_default();
     // So that no page is from before the last result.
     tokio::time::sleep(PAGES_KEPT).await;

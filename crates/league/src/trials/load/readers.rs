@@ -25,7 +25,7 @@ async fn read(load: Arc<Load>, due: Instant) {
     let url = format!("{}{path}", load.copies[fastrand::usize(..load.copies.len())]);
     let get = async {
         let _socket = load.reading.try_acquire().ok()?;
-        let answer = load.http.get(url).send().await.ok();
+        let answer = load.lines.any().get(url).send().await.ok();
         answer.filter(|it| !it.status().is_server_error())?.text().await.ok()
     };
     match get.await {

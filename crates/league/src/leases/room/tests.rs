@@ -1,0 +1,42 @@
+use super::*;
+use crate::leases::Lease;
+
+const TERM: TermId = Bytes([1; 8]);
+
+fn with_a_guest(now: i64) -> Arc<Room> {
+    let room = Arc::<Room>::default();
+    room.begin_term(Some(TERM));
+    let (pin, parting) = room.pin(PublicKey::default()).unwrap();
+    let stub = Stub { holder: TERM, expires: now + LEASE_MS, ..Stub::default() };
+    let (board, rating, met, barred_until, call) = Default::default();
+    let lease = Lease { stub, board, rating, met, barred_until, call }.into();
+    room.welcome(Taken { pin, lease, parting }, now);
+    room
+}
+
+fn place(room: &Room, now: i64) -> Option<i64> {
+    let ticket = Ticket { signed_at: now, expires: now + 5000, ..Ticket::default() };
+    match room.enter(&ticket, &Board::default(), (None, false), now) {
+        Entered::Waiting(since, _) => Some(since),
+        _ => None,
+    }
+}
+
+#[test]
+fn a_clock_that_is_set_back_uses_up_nobodys_patience() {
+    let (now, ahead) = (1_000_000, 4_600_000);
+    let room = with_a_guest(ahead);
+    assert_eq!([place(&room, ahead), place(&room, ahead + 3000)], [Some(ahead); 2]);
+    assert_eq!([place(&room, now), place(&room, now + 3000)], [Some(now); 2]);
+}
+
+#[test]
+fn a_key_is_not_given_up_while_it_is_being_called_and_keeps_its_place_when_it_is() {
+    let (room, key) = (with_a_guest(1000), PublicKey::default());
+    place(&room, 1000);
+    let (_, stub) = room.begin_call(&[&Ticket::default()], 1000).unwrap().remove(0);
+    assert!(room.release(TERM, &key).is_none() && room.pin(key).is_none());
+    room.call_off(&[stub], |_| false);
+    assert_eq!(room.release(TERM, &key).unwrap().place, Some((Life::default(), 1000)));
+    assert!(room.look(1000).is_empty() && place(&room, 2000).is_none());
+}

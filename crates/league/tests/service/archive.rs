@@ -1,0 +1,88 @@
+//! Races that have been moved out of the database.
+
+use std::io::Read;
+
+use serde_json::Value;
+use skidline_league::{Archive, League};
+use skidline_league_client::{Call, Entrant, PaperKind, RaceState, Signed, unix_ms};
+use skidline_net::{fresh_life, read_key};
+use skidline_sync::{RaceResult, Roster};
+
+use crate::field::*;
+
+const DAY_MS: i64 = 86_400_000;
+
+/// A race that the league called so long ago, and has yet to be shown.
+fn called(field: &Field, days_ago: i64) -> Race {
+    let (keys, id) = (keys(2), format!("{:011x}{}", unix_ms() - days_ago * DAY_MS, fresh_life()));
+    let public = Vec::from_iter(keys.iter().map(|it| it.public()));
+    let roster = Roster::new(id, &public, &[fresh_life(), fresh_life()]).unwrap();
+    let entrants = vec![Entrant { name: "Ann".into(), address: String::new() }; 2];
+    let call = serde_json::json!({ "roster": roster, "seconds": 60, "entrants": entrants });
+    let league = read_key(&field.settings.data.join("league.key")).unwrap();
+    Race {
+        call: Signed::seal(&league, &serde_json::from_value::<Call>(call).unwrap()),
+        roster,
+        keys,
+    }
+}
+
+#[tokio::test]
+async fn an_archived_race_is_in_its_days_file_keeps_its_receipt_and_is_never_counted_again() {
+    let (field, folder) = (Field::open("--seats 2").await, tempfile::tempdir().unwrap());
+    let (races, copy) = ([5, 4, 4, 0].map(|it| called(&field, it)), &field.copies[0]);
+    let hand_in = async |race: &Race| {
+        let (file, call) =
+            (race.start().finish(order("01")).to_json(), || Ok(Some(race.call.clone())));
+        copy.hand_in_called(&race.keys[0], race.id(), PaperKind::Result, file.as_bytes(), call)
+            .await
+    };
+    let mut receipts = Vec::new();
+    for race in &races {
+        receipts.push(hand_in(race).await.unwrap().1);
+    }
+    let (late, board) = (called(&field, 4), copy.get::<Value>("/v1/leaderboard").await.unwrap());
+    // One that has no result so far.
+    assert_eq!(
+        refusal(
+            copy.hand_in_called(
+                &late.keys[0],
+                late.id(),
+                PaperKind::Result,
+                races[0].start().finish(order("01")).to_json().as_bytes(),
+                || Ok(Some(late.call.clone()))
+            )
+            .await
+        )
+        .0,
+        422
+    );
+
+    let operator = League::open_existing(field.settings.clone()).await.unwrap();
+    let archive = |days_ago: i64| {
+        operator
+            .archive(Archive { before: unix_ms() - days_ago * DAY_MS, to: folder.path().into() })
+    };
+    assert!(archive(0).await.is_err());
+    for _ in 0..2 {
+        archive(2).await.unwrap();
+    }
+    let (mut text, mut files) = (String::new(), 0);
+    for file in std::fs::read_dir(folder.path()).unwrap() {
+        let file = std::fs::File::open(file.unwrap().path()).unwrap();
+        flate2::read::MultiGzDecoder::new(file).read_to_string(&mut text).unwrap();
+        files += 1;
+    }
+    assert_eq!((files, text.lines().count()), (2, 3));
+    for line in text.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()) {
+        let roster: Roster = serde_json::from_str(line["roster"].as_str().unwrap()).unwrap();
+        let file = line["papers"][line["result"].as_str().unwrap()].as_str().unwrap();
+        assert!(RaceResult::from_json(file).unwrap().verify(&roster).is_ok());
+    }
+    assert_eq!(field.count("SELECT race FROM papers UNION ALL SELECT race FROM placings").await, 2);
+    assert!(copy.lost(&races[0].keys[0], &receipts).await.unwrap().is_empty());
+    assert_eq!(refusal(hand_in(&races[0]).await), (410, "archived".into()));
+    assert_eq!(copy.get::<Value>("/v1/leaderboard").await.unwrap(), board);
+    assert_eq!(field.standings(&races[0]).await[0].wins, 1);
+    assert_eq!(hand_in(&late).await.unwrap().0.state, RaceState::Finished);
+}

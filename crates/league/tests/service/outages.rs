@@ -1,0 +1,153 @@
+//! Two copies with an `--outage`, each the other's heir, while their database is away.
+
+use std::time::Duration;
+
+use skidline_league_client::{Client, Error, RacePage, RaceState, Seeker, Step, http_client};
+use skidline_net::fresh_key;
+use skidline_sync::SecretKey;
+use tokio::time::timeout;
+
+use crate::field::*;
+use crate::requests::send;
+
+struct Duel {
+    field: Field,
+    players: [(SecretKey, Client); 2],
+}
+
+async fn status(field: &Field, copy: usize, target: &str) -> u16 {
+    send(&field.urls[copy], target, ("accept", "*/*"), b"").await.0
+}
+
+impl Duel {
+    /// Its players have had one race, and so have their leases.
+    async fn begin(seconds: u32) -> Duel {
+        let field = Field::open(&format!("--seats 2 --outage 300 --seconds {seconds}")).await;
+        let players = [(); 2].map(|()| {
+            let client =
+                Client::new(http_client(None).unwrap(), &field.urls[0], field.copies[0].league());
+            (fresh_key(), client.also_at(&field.urls[1]))
+        });
+        let heirs = "SELECT 1 AS found WHERE (SELECT COUNT(*) FROM copies WHERE heir <> '0000000000000000') = 2";
+        field.until_found(heirs).await;
+        let duel = Duel { field, players };
+        let race = duel.race().await;
+        until("a receipt", async || duel.hand_in(&race).await.is_ok()).await;
+        // They enter once more, and so their copy knows that they are free.
+        let last = duel.race().await;
+        until("a receipt", async || duel.hand_in(&last).await.is_ok()).await;
+        duel
+    }
+
+    async fn race(&self) -> Race {
+        let seek = async |(key, client): &(SecretKey, Client)| {
+            let mut seeker = Seeker::new(client, key, entry(""));
+            loop {
+                if let Step::Called(call, _) = seeker.step().await.unwrap() {
+                    return call;
+                }
+            }
+        };
+        let both = async { tokio::join!(seek(&self.players[0]), seek(&self.players[1])) };
+        // The limit only turns a hang into a failure.
+        let (call, _) = timeout(Duration::from_secs(100), both).await.expect("they are not called");
+        let (key, client) = &self.players[0];
+        let roster = client.open_call(&call, &key.public()).unwrap().roster;
+        let mut keys = Vec::from_iter(self.players.iter().map(|it| it.0.clone()));
+        keys.sort_by_key(|key| roster.seat_of(&key.public()).unwrap());
+        Race { roster, call, keys }
+    }
+
+    async fn hand_in(&self, race: &Race) -> Result<RaceState, Error> {
+        let ((key, client), result) = (&self.players[0], race.start().finish(order("01")));
+        client.hand_in_result(key, race.id(), &result).await.map(|it| it.state)
+    }
+
+    /// It lasts until this is dropped.
+    async fn outage(&self) -> sqlx::Transaction<'static, sqlx::Any> {
+        let is_sqlite = self.field.settings.database.is_none();
+        let lock = if is_sqlite {
+            "BEGIN IMMEDIATE"
+        } else {
+            "BEGIN; LOCK TABLE tickets; LOCK TABLE copies"
+        };
+        let lock = self.field.pool().await.begin_with(lock).await.unwrap();
+        for copy in 0..2 {
+            until("that it is away", async || {
+                status(&self.field, copy, "GET /health").await == 503
+            })
+            .await;
+        }
+        lock
+    }
+
+    /// The copy that owes the database a call.
+    async fn caller(&self) -> usize {
+        let owes = async |copy| self.field.metric(copy, "unsaved").await > 0;
+        until("a call that is owed", async || owes(0).await || owes(1).await).await;
+        owes(1).await.into()
+    }
+}
+
+#[tokio::test]
+async fn players_with_leases_race_on_and_their_results_are_counted_afterwards_unasked() {
+    let duel = Duel::begin(3600).await;
+    let (field, outage) = (&duel.field, duel.outage().await);
+    let first = duel.race().await;
+    assert_eq!(refusal(duel.hand_in(&first).await).0, 503, "a receipt means the commit");
+    let second = duel.race().await;
+    assert_eq!(refusal(field.copies[0].queue(&fresh_key(), &entry("")).await).0, 503);
+    assert!(timeout(Duration::from_secs(4), duel.race()).await.is_err(), "a key is in two races");
+    until("that it is ready", async || status(field, 0, "GET /ready").await == 200).await;
+    drop(outage);
+    for (race, state) in [(&first, RaceState::Finished), (&second, RaceState::Open)] {
+        let path = format!("/v1/races/{}", race.id());
+        let is_so = async || match http_client(None)
+            .unwrap()
+            .get(format!("{}{path}", field.urls[0]))
+            .send()
+            .await
+            .unwrap()
+        {
+            it if it.status() == 503 => false,
+            it => {
+                serde_json::from_slice::<RacePage>(&it.bytes().await.unwrap()).unwrap().state
+                    == state
+            }
+        };
+        until("that it is saved", is_so).await;
+    }
+}
+
+#[tokio::test]
+async fn the_heir_saves_the_calls_of_a_copy_that_dies_in_an_outage_and_their_keys_stay_held() {
+    let duel = Duel::begin(3600).await;
+    let (field, outage) = (&duel.field, duel.outage().await);
+    let race = duel.race().await;
+    field.kill(duel.caller().await);
+    drop(outage);
+    field.until_found("SELECT 1 AS found WHERE (SELECT COUNT(*) FROM copies) = 1").await;
+    assert_eq!(
+        field.count(&format!("SELECT id FROM races WHERE id = '{}' AND lost = 0", race.id())).await,
+        1
+    );
+    assert!(timeout(Duration::from_secs(5), duel.race()).await.is_err(), "a key is in two races");
+    until("a receipt", async || duel.hand_in(&race).await.is_ok()).await;
+    duel.race().await;
+}
+
+#[tokio::test]
+async fn if_the_heir_dies_too_those_keys_wait_and_others_do_not() {
+    let mut duel = Duel::begin(3600).await;
+    let outage = duel.outage().await;
+    duel.race().await;
+    (0..2).for_each(|it| duel.field.kill(it));
+    drop(outage);
+    duel.field.restart().await;
+    let (league, url) = (duel.field.copies[0].league(), &duel.field.urls[0]);
+    let client = || Client::new(http_client(None).unwrap(), url, league);
+    duel.players = duel.players.map(|it| (it.0, client()));
+    assert!(timeout(Duration::from_secs(8), duel.race()).await.is_err(), "a key is in two races");
+    duel.players = [(); 2].map(|()| (fresh_key(), client()));
+    duel.race().await;
+}
