@@ -3,6 +3,7 @@
 import re
 import sys
 from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 
 LINE = re.compile(r'^(\S+Z) +INFO skidline::phases: (\w+)(?: race="(\w+)")?', re.MULTILINE)
@@ -38,7 +39,7 @@ def seats_in(log: str) -> dict[str, Seat]:
             races[race], queued = queued, {}
         races[race].setdefault(point, at)
     seats = list(races.values())
-    for seat, following in zip(seats, seats[1:]):
+    for seat, following in pairwise(seats):
         seat.update({f"next {point}": at for point, at in following.items()})
     return races
 
