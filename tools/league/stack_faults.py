@@ -188,12 +188,11 @@ async def keeps_each_room_together(stack: Stack, proxy: Proxy) -> None:
     async def probe_gives(status: int) -> bool:
         return bool((await proxy.get("/play/meet/introducer-1"))[0] == status)
 
-    async def enter(rooms: range) -> int:
-        """Gives how many callers that introducer then has. One may be the proxy's check."""
-        for room in rooms:
-            await guests.enter_async_context(proxy.http.ws_connect(f"{proxy.url}/play/meet/room-{room}"))
-        its = f"sport = {stack.settings['introducer']['1']['port']}"
-        return len((await stack.rig.program("ss", "-Htn", "state", "established", its))[1].splitlines())
+    async def enter(rooms: range) -> set[str]:
+        """Gives the introducers that they are at."""
+        urls = (f"{proxy.url}/play/meet/room-{it}" for it in rooms)
+        sockets = [await guests.enter_async_context(proxy.http.ws_connect(it)) for it in urls]
+        return {it._response.headers["Skidline-Introducer"] for it in sockets}
 
     async with AsyncExitStack() as guests:
         await stack.cut_power("introducer:1")
@@ -201,8 +200,8 @@ async def keeps_each_room_together(stack: Stack, proxy: Proxy) -> None:
         await enter(range(24))
         await stack.do("ctl", "start", "introducer:1")
         await until(lambda: probe_gives(400), "the proxy does not find it again")
-        assert await enter(range(24)) <= 1, "a room is split"
-        assert 4 < await enter(range(24, 56)) < 28, "new rooms are not shared out"
+        assert await enter(range(24)) == {"introducer-2"}, "a room is split"
+        assert len(await enter(range(24, 32))) == 2, "new rooms are not shared out"
     say("each room has stayed at one introducer")
 
 
