@@ -80,11 +80,14 @@ ends.narrowest = async () => {
   await tab.enter(`${await serve()}/#players=2&seconds=8&bot`);
   const rival = native("Rival", ["join", await tab.link(), "--races=2"]);
   await says(tab, "#names", /W\s+\d+\.\d\d s/);
-  const isApart = (it) => {
-    const [row, note] = [it.parentNode, it].map((it) => it.getBoundingClientRect());
-    return row.height < 2 * note.height && note.top >= row.top && note.bottom <= row.bottom && row.right - parseFloat(getComputedStyle(it.parentNode).paddingRight) <= note.left;
-  };
-  for (const note of await tab.page.$$("#names small")) assert(await note.evaluate(isApart), "a time has left its row, or a name can reach it");
+  const areApart = (notes) =>
+    notes.length > 0 &&
+    notes.every((it) => {
+      const [row, note] = [it.parentNode, it].map((it) => it.getBoundingClientRect());
+      return row.height < 2 * note.height && note.top >= row.top && note.bottom <= row.bottom && row.right - parseFloat(getComputedStyle(it.parentNode).paddingRight) <= note.left;
+    });
+  // In one turn of the page, which makes the list anew at each change of its status.
+  assert(await tab.page.$$eval("#names small", areApart), "a time has left its row, or a name can reach it");
   await tab.shoot("result");
 
   await again(tab);
