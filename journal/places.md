@@ -13,6 +13,8 @@ A league could list 64 relays, since every player timed every one before every r
 - **A player asks for its own two relays**, about twice an hour, since it needs an address before it has a call. That is 670 requests a second at 1.2 million players, with no database. A login in the greeting would have saved a request at launch, but would go round the studio's accounts.
 - **Each copy probes each relay that shares a place** every 5 s, since players no longer do: 360 datagrams a second for 600. If a whole place is silent it is given out as before.
 
+A first version left out a relay that was down, even if only one was left. A player kept that one for half an hour, and `.ci/stack`'s faults lost a race when it died, long after the other was back. Now there are always two.
+
 ## Who gets which relay
 
 `pools/tests.rs`: 600 relays in 12 places, eight copies that share nothing, up to 300 players a relay, who stay for 40 minutes on average. Thirty relays die for 31 minutes and return. Seed 1 only.

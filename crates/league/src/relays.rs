@@ -157,10 +157,7 @@ impl Relays {
             let ms = ms.map(|it| it.saturating_add(if is_held { 0 } else { SETTLED_MS }));
             (ms.is_none(), ms, !held.iter().any(|it| pool.has(it)))
         };
-        let mut urls = self.two(distance, Use::Player, (held, unusable));
-        if urls.is_empty() {
-            urls = self.two(distance, Use::Player, (held, &[]));
-        }
+        let urls = self.two(distance, Use::Player, (held, unusable));
         self.logins(&urls, &from.to_string(), 2 * (RELAYS_KEPT.as_secs() + u64::from(seconds)))
     }
 
@@ -168,15 +165,18 @@ impl Relays {
         &self,
         distance: impl Fn(&Pool) -> D,
         purpose: Use,
-        wishes: (&[String], &[String]),
+        (held, unusable): (&[String], &[String]),
     ) -> Vec<String> {
         let (mut pools, mut given) = (Vec::from_iter(self.pools()), Vec::new());
         // Those that are as near share the load.
         fastrand::shuffle(&mut pools);
         pools.sort_by_cached_key(|it| distance(it));
-        for pool in pools {
-            if given.len() < 2 {
-                pool.give(&mut given, purpose, wishes, unix_ms());
+        // One that is down just now is better than none, since it is held for long and may well be back when it is needed.
+        for unusable in [Some(unusable), None] {
+            for pool in &pools {
+                if given.len() < 2 {
+                    pool.give(&mut given, purpose, (held, unusable), unix_ms());
+                }
             }
         }
         given.concat()

@@ -72,12 +72,14 @@ impl Pool {
         self.members.iter().any(|it| it.urls.iter().any(|it| it == url))
     }
 
-    /// Adds relays to `given`, until that has two: those that are `held`, and else the least loaded. None has only `unusable` addresses.
+    /// Adds relays to `given`, until that has two: those that are `held`, and else the least loaded.
+    ///
+    /// With `unusable`, it leaves out those that have only such addresses, and those that are silent.
     pub fn give<'a>(
         &'a self,
         given: &mut Vec<&'a [String]>,
         purpose: Use,
-        (held, unusable): (&[String], &[String]),
+        (held, unusable): (&[String], Option<&[String]>),
         now_ms: i64,
     ) {
         let mut loads = self.loads[purpose as usize].lock().unwrap_or_else(PoisonError::into_inner);
@@ -87,8 +89,13 @@ impl Pool {
         each.iter_mut().for_each(|it| *it *= left);
 
         let urls = |at: usize| &self.members[at].urls[..];
-        let mut free = Vec::from_iter(self.live());
-        free.retain(|&at| !urls(at).iter().all(|it| unusable.contains(it)));
+        let is_usable =
+            |&at: &usize| !urls(at).iter().all(|it| unusable.is_some_and(|all| all.contains(it)));
+        let mut free = match unusable {
+            Some(_) => Vec::from_iter(self.live().filter(is_usable)),
+            None => Vec::from_iter(0..self.members.len()),
+        };
+        free.retain(|&at| !given.contains(&urls(at)));
         // Or copies that have just started would all begin with the same.
         fastrand::shuffle(&mut free);
         let order =

@@ -229,3 +229,26 @@ async fn a_player_who_is_far_from_everywhere_is_refused_in_the_end() {
     };
     assert!(refusal.is("too_far"));
 }
+
+#[tokio::test]
+async fn a_player_is_given_two_relays_though_one_is_down_just_now() {
+    let [live, down] = [relay(0).await, relay(1 << 30).await];
+    for place in ["x", "y"] {
+        let field = with_relays(&format!("--relay x={down} --relay {place}={live}")).await;
+        let ask = async |unusable: &[String]| {
+            let (entry, held) = (at(&[("x", 1)]), vec![down.clone(), live.clone()]);
+            let request = RelayRequest { entry, held, unusable: unusable.into() };
+            urls(field.copies[0].relays(&fresh_key(), &request).await.unwrap())
+        };
+        let both = [live.clone(), down.clone()];
+        assert_eq!(ask(&both[1..]).await, both);
+        assert_eq!(ask(&both).await.len(), 2);
+        // The league finds out for itself if they share a place.
+        let until_it_is_missed = async {
+            while place == "x" && ask(&[]).await != both {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), until_it_is_missed).await.unwrap();
+    }
+}

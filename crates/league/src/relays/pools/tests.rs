@@ -35,7 +35,7 @@ impl World {
                 if self.now_ms - *asked_ms >= RELAYS_KEPT.as_millis() as i64 {
                     let (pool, mut given) =
                         (&self.copies[fastrand::usize(..8)][*place], Vec::new());
-                    pool.give(&mut given, Use::Player, (held, &[]), self.now_ms);
+                    pool.give(&mut given, Use::Player, (held, Some(&[])), self.now_ms);
                     (*held, *asked_ms) = (given.concat(), self.now_ms);
                 }
             }
