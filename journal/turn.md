@@ -95,6 +95,6 @@ A world had passed only where a wait of 50 s outlasted a timer of 60. All of `.c
 |---|---|
 | Every wait counted 500 turns, and so grew on a slow machine. That was the cause of both known cases | It goes by the clock |
 | Three outages of 7 s lasted until a shell had ended them, 3 s from a removal | The kernel ends them |
-| `ice_again` emptied a log after the crash whose notice it then looked for there | It is emptied before |
+| `ice_again` and `league_again` emptied a log after the crash whose notice they then looked for there | It is emptied before |
 
 Left as they are: each world's faults must fit into a race of a fixed length, with 10 s or more to spare. `lossy`, `lossy_direct`, `ice_lossy` and `.ci/heavy-loss` draw their loss, since [a pattern found less](join/transports.md#what-could-fail-by-chance). Of those only `ice_lossy` demands a direct link under it.

@@ -112,8 +112,8 @@ league_again() {
     all_race --races 2
     has_raced_again() { sed -n '/Result verified/,$p' "$dir/p1.log" | grep "Racing: 2 links"; }
     until_true "the second race is on" has_raced_again
-    crash p3
     : >"$dir/p1.log"
+    crash p3
     says p1 "p3 dropped out"
     enter 3
     says p1 "p3 came back"
