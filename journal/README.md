@@ -44,6 +44,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [papers](papers.md) | A read error is never absence, and a paper that the disk has not taken is still handed in. |
 | | [replays](replays.md), [window](window.md) | Replays, the report and the game's window. |
 | | [encryption](encryption.md), [ice](ice.md), [transports](transports.md) | A cipher whose nonce follows from the datagram, and a transport that costs what plain UDP does. |
+| | [links](links.md) | Addresses go in the call, so native seats link with no introducer, and a player queues at its result. |
 | | [turn](turn.md), [reserve](reserve.md) | A TURN client of our own, a second relay only when a link needs it, and a second line after 40 ms of silence. |
 | | [party](party.md) | Every seat signs the call and shows its share of the seed in one step. No promise rests on who hosts. |
 | | [one-cup](one-cup.md) | Members pass on the proof of each race, and all choose between two by who is present. |

@@ -107,4 +107,4 @@ Stall fell too, but the hosts were calmer, so I claim nothing. `linger` does not
 3. **Queue at the result**, with `linger` and `timed`, and answer an entry's receipt at once. Goal: last frame to queued in 200 ms (207 measured), a receipt within 2 L, and the next first frame within 3 s at half and 4.5 s at 90%. What remains is the matcher, which bears 3 points of rating for each 2 s of waiting.
 4. **Load the league through its proxy, with real clients' connections.** Goal: 20 ms a race in all, from 259.
 
-[data/time](data/time) has each run's table, and the patches that logged the phases and held the trials. The scripts that drove the machines are not yet a tool of the project.
+[data/time](data/time) has each run's table, and the patches that logged the phases and held the trials. `tools/phases` now prints the waits round a race on one machine, and [links](links.md) has what came of the first and third of these.
