@@ -36,7 +36,8 @@ whom the matcher holds for 3 to 10 s with no fault at all. Those still race, and
 ## Several introducers
 
 One has a single thread and takes 10,000 callers, which stopped a league at [1,250 races](where-the-time-goes.md). A room is only its path, and introducers share nothing, so the proxy picks one by a consistent hash of the path.
-That alone is wrong: when one comes back, the rooms that had moved get their later guests sent to it, and those meet nobody. So the proxy also remembers each room's introducer for as long as a socket is in it. `keeps_each_room_together` fails without that.
+That alone is wrong: when one comes back, the rooms that had moved get their later guests sent to it, and those meet nobody. So the proxy also remembers each room's introducer for as long as a socket is in it. `keeps_each_room_together` failed without that.
+It first counted one introducer's connections, and so failed once in four runs, most likely on idle ones of the proxy's. The proxy now names the introducer in each answer.
 
 They must be on the proxy's loopback, since an introducer takes only 256 callers from any other address. So the proxy's machine bounds them, at about 10,000 callers a core. That was not measured.
 

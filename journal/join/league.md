@@ -145,3 +145,17 @@ Each fails with its rule taken out.
 | `follow` with an ending of `Replaced` | `a_game_whose_race_ends_as_replaced_gives_way_though_no_lock_tells_of_it` |
 | D481 in a tab | `league_missed_result` reloads twice with the league down. Before, a lost receipt would have been fetched again, and been the same. |
 | L215 in a tab | In `league`, 130 old receipts are looked at before the one that was lost. |
+
+## After leases, addresses in the call, and places
+
+The same steps on those three together, once each, at a load of 100 to 200.
+
+| | |
+|---|---|
+| `.ci/strangers`; the league's and the party's worlds of `.ci/nat`; the stack's `machines` | 82 of 82; 5 of 5; passes |
+| `.ci/browsers`, without the two `sleepers` | **64 of 65.** `narrowest` held the rows of a list that the page makes anew at each change of its status, and a row that is gone has no size. That is from reading. It now measures in one turn of the page. |
+| The stack's `faults` | **A race was lost,** below. With the mend it passes in 148 s, and service is normal 0.9 to 1.3 s after each promotion, where it had been 2.6 to 9.4. |
+| `.ci/packages`, and lints for wasm, Windows and Bevy | pass |
+
+**The lost race.** Of two relays, one was down for a few seconds. Its players told the league, which gave them the other alone, and they kept that login. Two races later the other died, and four hidden players had no way to one another.
+The wrong assumption was that a relay which is of no use now is of no use for as long as a login lasts. A player now always gets two. No test of one race could show it: it takes a fault, a recovery and a second fault in one process's life.
