@@ -15,10 +15,10 @@ give_way() { chrt --idle --pid 0 $BASHPID; }
 
 # move CORES LANE...: every thread that those lanes have, and so all that they start. A lane may have ended.
 move() {
-    local process
+    local group process
     # Twice, for what was started during the first round.
     for _ in 1 2; do
-        for process in $(pgrep --pgroup "$(list "${@:2}")"); do
+        for process in $(for group in $(running "${@:2}"); do pgrep --pgroup "$group" || true; done); do
             taskset --all-tasks --cpu-list --pid "$1" "$process" &>/dev/null || true
         done
     done

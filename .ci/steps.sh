@@ -32,24 +32,33 @@ excerpt() {
     tail -n 60 "$1" | cut -c 1-400
 }
 
-# The command of each lane that has not been waited for, by its process.
-declare -A lanes=()
+# The command of each lane that has not been waited for, and its process. A lane is known by the file in which it leaves its
+# status: once it has ended, another process may get its id, and then the shell forgets how it ended.
+declare -A lanes=() processes=()
 
-# behind LANE: starts this command, and leaves its process in `$!`.
+# behind LANE: starts this command, and leaves its name in `$started`.
 behind() {
+    started=$(mktemp "$logs/XXXXXX.status")
     # With job control a lane is a process group that can be ended whole, and doesn't ignore SIGINT.
     set -m
-    eval "$1" </dev/null &
+    { trap "echo \$? >${started@Q}" EXIT; eval "$1"; } </dev/null &
     set +m
-    lanes[$!]=$1
+    lanes[$started]=$1 processes[$started]=$!
 }
 
-# await PROCESS...: waits for those lanes, unless that has been done.
+# running LANE...: the process groups of those that have not ended.
+running() {
+    local lane
+    for lane; do [ -s "$lane" ] || echo "${processes[$lane]}"; done
+}
+
+# await LANE...: waits for those, unless that has been done.
 await() {
     local lane
     for lane; do
         [ -v "lanes[$lane]" ] || continue
-        wait "$lane" || say $'\n'"== FAILED outside a step: ${lanes[$lane]}" >>"$logs/failures"
+        [ -s "$lane" ] || wait "${processes[$lane]}" || true
+        [ "$(<"$lane")" = 0 ] || say $'\n'"== FAILED outside a step: ${lanes[$lane]}" >>"$logs/failures"
         unset "lanes[$lane]"
     done
 }
@@ -59,7 +68,7 @@ together() {
     local lane these=()
     for lane; do
         behind "$lane"
-        these+=($!)
+        these+=("$started")
     done
     await "${these[@]}"
 }
@@ -74,8 +83,8 @@ longest_path() {
 }
 
 conclude() {
-    local status=$? lane worked=$(($(busy) - busy_before))
-    for lane in "${!lanes[@]}"; do kill -- "-$lane" 2>/dev/null || true; done
+    local status=$? group worked=$(($(busy) - busy_before))
+    for group in $(running "${!lanes[@]}"); do kill -- "-$group" 2>/dev/null || true; done
     # Nobody has seen how those would have ended.
     [ ${#lanes[@]} = 0 ] || [ $status != 0 ] || status=1
     [ $status != 0 ] || [ ! -s "$logs/failures" ] || status=1
