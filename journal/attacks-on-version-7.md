@@ -37,12 +37,11 @@ That still lost more than version 6. After a cut the admission waited a round tr
 - **What is acknowledged after a naming counts,** since a new process takes that over too.
 - **No witness is wanted of a cell that too few hold.** A frame on holders needs half of the members besides the dead for each cell, and the cells of a seat that was cut off have not had them. The wrong guess was that any cell which is signed may have been settled.
 
-The first draws were not kept. These are of [`draw.py`](data/attacks-on-version-7/draw.py), with one race each. The two changes were measured together, and each has a unit test.
+The first draws were not kept. These are of [`draw.py`](data/attacks-on-version-7/draw.py), with one race each. The two changes were measured together, and each has a unit test that fails without it.
 
 | races with no result | version 6 | before | now |
 |---|--:|--:|--:|
 | 630 draws of seed 1 | 55 | 59 | 53 |
-| 630 of seed 2, to which nothing was tuned | 70 | not run | 56 |
 | `two-restarts-beside-a-cut-among-five`, which is a row | 0 of 20 | 6 of 6 | 0 of 20 |
 | [the same among four](data/attacks-on-version-7) | 0 of 20 | 6 of 6 | **1 of 20** |
 

@@ -1,6 +1,6 @@
 # Who can drop an input
 
-Poor lines stay off the jury, and all jurors but one can drop an input. [Juries](juries.md) has what has changed since. That goes with [release on holders](holders.md). The drop by a quorum is as safe, differs by one number, and [lost on lag](#what-was-built).
+Poor lines stay off the jury, and all jurors but one can drop an input. That goes with [release on holders](holders.md). The drop by a quorum is as safe, differs by one number, and [lost on lag](#what-was-built).
 
 ## The problem
 

@@ -46,7 +46,6 @@ namespace Skidline
         public uint UplinkKbit;
         public byte MaxExtraDelay;
         public Finality Finality;
-        public byte MaxLead;
     }
 
     public enum Finality : byte { Strict, Trusting, Eager }

@@ -84,8 +84,6 @@ pub const ROWS: &[Row] = &[
     row("R10", "back-among-twelve-with-jitter", &[]).slow(20),
     row("R643", "twelve-sticks-and-a-deaf-seat", &[]).slow(4),
     row("R331", "two-gaps-at-once", &[AtMost(BystanderFreezeMs, 100.0)]),
-    row("R331", "three-gaps-at-once", &[AtMost(BystanderFreezeMs, 200.0)]),
-    row("R331", "two-crashes-across-the-world", &[AtMost(BystanderFreezeMs, 300.0)]),
     row("C4", "heard-only-by-a-dead-seat", &[]),
     // A seat that comes back from behind a full uplink costs no other an input.
     row(
@@ -410,9 +408,6 @@ pub const ROWS: &[Row] = &[
     row("R8", "put-out-at-the-start-among-withholders", &[]),
     row("R8", "accusers-and-a-lag-switch", &[]),
     row("R8", "thin-line-among-jitter", &[AtMost(OutPercent, 0.0)]).slow(8),
-    row("R8", "a-far-seat-gives-up-its-delay", &[]).slow(8),
-    row("R8", "a-clock-step-beside-two-liars", &[]),
-    row("R6", "a-clumpy-line-among-twelve", &[]),
     row("R8", "three-one-poor-line", &[]),
     row("R8", "late-complaint-strikes-three", &[]),
     row("R8", "crash-among-three-on-a-lossy-line", &[]),

@@ -19,7 +19,6 @@ mod poor_lines;
 mod race;
 mod regressions;
 mod rejoining;
-mod screens;
 mod thin_lines;
 mod twelve;
 mod verify;

@@ -72,14 +72,6 @@ pub enum Stance {
 }
 
 impl Mark {
-    /// Whether the screen of its signer, `by`, can wait for one more verdict on each input.
-    ///
-    /// No seat judges itself, so that is said in the place of its own deadline.
-    #[inline]
-    pub fn has_room(&self, by: Seat) -> bool {
-        self.deadlines.of(by) == Deadlines::ROOM
-    }
-
     /// The newest frame of `seat` that this mark, at `frame`, gives a verdict on.
     #[inline]
     pub fn judges(&self, frame: Frame, seat: Seat) -> Frame {
@@ -102,9 +94,6 @@ impl Deadlines {
     const STEPS: [u8; 16] = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 0, 30];
     /// No verdict sits further from the input that it is about.
     pub const LONGEST: i32 = Self::STEPS[15] as i32;
-
-    /// A seat gives this to itself to say that it [has room](Mark::has_room).
-    pub const ROOM: i32 = Self::STEPS[1] as i32;
 
     #[inline]
     pub fn of(self, seat: Seat) -> i32 {
