@@ -158,7 +158,14 @@ impl Relays {
             (ms.is_none(), ms, !held.iter().any(|it| pool.has(it)))
         };
         let urls = self.two(distance, Use::Player, (held, unusable));
-        self.logins(&urls, &from.to_string(), 2 * (RELAYS_KEPT.as_secs() + u64::from(seconds)))
+        self.logins(&urls, &self.alias(from), 2 * (RELAYS_KEPT.as_secs() + u64::from(seconds)))
+    }
+
+    /// Stands for an address in a login, which is saved in a race's folder. Players pass those on, and some of them hide.
+    fn alias(&self, address: IpAddr) -> String {
+        let secret = self.relay_secret.as_deref().unwrap_or_default();
+        let key = blake3::derive_key("skidline league relay user", secret.as_bytes());
+        blake3::keyed_hash(&key, address.to_string().as_bytes()).to_hex()[..16].into()
     }
 
     fn two<D: Ord>(

@@ -182,7 +182,10 @@ async fn a_player_keeps_its_relays_across_races_until_one_is_of_no_use() {
     let first = relays(&[]).await;
     let (expires, user) = first[0].username.split_once(':').unwrap();
     let expires: u64 = expires.parse().unwrap();
-    assert!(expires > unix_ms() as u64 / 1000 + 3600 && user == "127.0.0.1");
+    assert!(expires > unix_ms() as u64 / 1000 + 3600 && !user.contains("127.0.0.1"));
+    // The relay's quota goes by the user, so a new key at the same address must get the same.
+    let other = Seeker::new(&field.copies[0], &fresh_key(), entry("")).relays(&[]).await.unwrap();
+    assert_eq!(other[0].username.split_once(':').unwrap().1, user);
     assert_eq!(first[0].password, IceServer::expiring(&a, "hush", user, expires).password);
     // A new login would expire later.
     tokio::time::sleep(Duration::from_secs(1)).await;
