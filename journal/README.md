@@ -23,6 +23,9 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [strikes](strikes.md) | When verdicts can't decide, all halt, and the log strikes seats out after one frame. |
 | | [leaving](leaving.md) | A leaver stays a member until the rest can spare it. |
 | | [countersigning](countersigning.md) | A seat that is out at the last frame keeps its place only by signing for it. |
+| | [juries](juries.md), [promises-of-jurors](promises-of-jurors.md) | The jury loses its worst lines first, a strike waits only for what it must, and a cell is firm on promises. |
+| | [lost-designs](lost-designs.md) | A drop in one crossing, a small jury, a star of hubs, and 24 seats. |
+| | [unreleased](unreleased.md), [left-of-the-rules](left-of-the-rules.md) | The work that is only in the history, and what it needs before it comes back. |
 | | [closed-windows](closed-windows.md) | A window that closes in a standstill stays closed. |
 | | [fixed-places](fixed-places.md) | Teams are signed at the start, and a finisher's place when it leaves. |
 | | [fair-standings](fair-standings.md) | Each checkpoint vote says whether a race may be rated by it, and a duel stops without such votes. |
