@@ -2,18 +2,31 @@
 
 **The problem.** The gate took 50 minutes on version 6, and was expected to take over 60 with holders, ICE and parties. Nothing recorded what each step took. The aim is 30 minutes on 32 cores, with no test dropped.
 
-**It takes 43 minutes now, so the aim is missed.** Its steps use 42,800 s of CPU, which would fill 32 cores for 22 minutes. Each step prints when it began, its seconds and its CPU, and the run ends with its longest path.
+**It takes 33 minutes now, so the aim is missed by three.** The machine works for 56,300 s, which would fill 32 cores for 29 minutes, so a better order can gain little. Each step prints when it began, its seconds and its CPU, and the run ends with its longest path.
 
 ## Every run
 
-Both are of a fresh clone, on 32 virtual AMD EPYC cores, with the crates and Debian's packages already downloaded.
+All are of a fresh clone, on 32 virtual AMD EPYC cores. All but the third had the crates and most of Debian's packages already downloaded.
 
 | commit | minutes | outcome |
 |---|--:|---|
 | `24ff8ede` | 47 | **Failed.** Other work had up to two thirds of the machine, and its searches, `population` and `versus` were ended by hand. Five rows of the table failed, two tests of the lab, one browser test, and two drawn races. Four rows, the tests and the races were mended in the rules or their demands, and one row is a known issue again. The browser test had [a race of its own](join/lobby-and-page.md) |
 | `27e72b3a` | 43 | **Failed** twice. A struct had a fifteenth field. A stranger's test copied a folder before SIGSTOP had stopped every thread of its player. Work at idle priority shared the 12 cores of the virtual clock |
+| `a03e029d` | 45 | **Failed.** The world `deserted` waited 50 s for words that come only after 60. It had passed when a busy machine stretched that wait |
+| `e787e718` | 45 | **Passed,** in the old order, without the league at scale |
+| `3a327e01` | 27 | **Failed,** in the new order, and its table, `smooth` and two searches were ended by hand. C's layout pin, the fuzzers and the audit failed, by [changes to the core](unreleased.md). Three lanes were wrongly taken for failed |
+| `d7e399dc` | 33 | **Failed** in one test of 60 steps: a summary's JSON had grown past 300 bytes. That is mended in the product |
 
-Both of the last are mended. After that the digest of 200 seeded races was the same, and the lints, the tests of `sync`, the doc tests and all 82 strangers passed. The test programs that the failure had cut off passed too. **No whole run has passed yet.**
+## The run of `d7e399dc`
+
+| phase | from and to, s | CPU, s | at full cores, s | what it waits for |
+|---|--:|--:|--:|---|
+| builds | 0 to 795 | 20,000 | 625 | Cores |
+| races on the real clock, on 20 cores | 795 to 1,540 | 5,100 | 160 | The clock, in six waves |
+| the README's tests, on 12 cores, up to the failure | 795 to 1,802 | 3,500 | 110 | One test program at a time |
+| the virtual clock, in the gaps | 528 to 1,978 | 23,000 | 720 | Cores |
+
+The dearest steps are the table (9,200 s of CPU), `smooth` (8,300), the tests' build (5,900), the release build (3,000) and the ports (3,000). The same steps cost about a quarter more CPU than in the run of `e787e718`: building the relay, which did not change, took 638 s for 489. The cause is not known.
 
 ## The run of `27e72b3a`
 
@@ -84,16 +97,23 @@ CPU leaves out processes that end with their namespace. These are the steps of o
 | The long suites keep to 12 cores, beside the README's tests | 470 s of them are off the longest path |
 | The fuzzers run there too | 160 s |
 
+Those are of the old order. The new one has not been measured change by change:
+
+- Builds come first, and the virtual clock runs under `SCHED_IDLE`. While races run on the real clock, it is moved to the other 12 cores.
+- The README's tests run beside those races, and no longer before them.
+- The table has a profile of its own, and nothing is incremental. [The simulator's page](simulator.md) has what each saves in a race. The tests' build rose from 3,500 s to 5,900, with the league's tests, so that may be a loss.
+
 ## What failed
 
+- **Knowing a lane by its process's id.** Ids wrap round within minutes, and once Bash has given one to another child it forgets the lane's status. A lane now leaves its status in a file.
 - **The sleepers on 12 busy cores.** Worlds stalled for up to 90% of a race, and the league answered 503. A second copy of the wave ran beside them by mistake, and passed on the other 20. They now have the whole machine, in two waves, which costs about 100 s.
 - **Idle priority as a way to share the machine.** With `sched_autogroup_enabled`, each shell is a group with an equal share, so `nice` and `chrt --idle` count only within it. Write to `/proc/self/autogroup` too.
 
 ## What stands in the way of 30 minutes
 
-The first 17 minutes have full cores, and the other 26 mostly don't. None of these has been tried.
+CPU. None of these has been tried.
 
-1. `cargo test --workspace` takes 854 s and uses four cores on average. It could begin as soon as it is built, or have the sleepers beside it.
-2. `smooth` takes 6,740 s of CPU before any step on the real clock may begin. On the virtual clock's cores it would fill those that are idle later.
-3. The last three steps take 286 s in turn, and the browsers 168 s, on a few cores each.
-4. `cargo test` stops at the first program that fails, so one failure hides the later ones. It is the README's command, and must run as written.
+1. Let the virtual clock have the idle time of the 20 cores too, which is some thousands of seconds. Most tests on the real clock have passed beside a load of 200 at the lowest priority, but two failed once each.
+2. Optimise less in the tests' build: only the crates that a race runs through need it.
+3. Build `smooth` as the table is built. A profile-guided build would save a quarter, but needs a matching `llvm-profdata`.
+4. The README's tests would end at about 1,900 s, so they are the next longest path. They stop at the first program that fails, since they must run as written.
