@@ -26,6 +26,18 @@ fn so_do_holders() {
 }
 
 #[test]
+fn and_promises_that_liars_break() {
+    for seats in 3..=MAX_SEATS {
+        release(lone_liar(Design::on_promises, seats), 0..200).assert_sound(&[OnHolders, Kept]);
+    }
+    release(Design::on_promises(4).forking(), 0..1000).assert_sound(&[OnPromises]);
+    for design in [Design::on_promises(8), Design::on_promises(8).with_room()] {
+        release(design.liars(minority(8)), 0..300).assert_sound(&[OnPromises, Kept]);
+        release(design.forking(), 0..300).assert_sound(&[OnPromises]);
+    }
+}
+
+#[test]
 fn an_admission_waits_for_witnesses_of_words_and_of_holders() {
     for (design, seats) in iproduct!([Design::on_words, Design::on_holders], 3..=MAX_SEATS) {
         replace(design(seats), 0..300).assert_sound(&[Witnessed]);
@@ -67,11 +79,13 @@ fn both_can_among_five() {
 /// The table of `journal/drops.md`.
 #[test]
 fn silent_seats_need_a_strike_just_if_their_own_verdicts_would_tip_the_jury() {
-    for seats in 4..=MAX_SEATS {
-        let outvoted = usize::from(seats - 1 > quorum(seats));
+    for (seats, most) in iproduct!(4..=MAX_SEATS, [1, 2]) {
+        let outvoted = (seats - 1 - quorum(seats)).min(most);
+        let design = Design::on_holders(seats);
+        let design = if most == 2 { design.with_room() } else { design };
         for silent in 1..=seats - quorum(seats) {
             for had in 0..=seats - silent {
-                let found = silence(Design::on_holders(seats), silent, had);
+                let found = silence(design, silent, had);
                 let is_tipped = had <= outvoted && had + silent - 1 > outvoted;
                 match silent - 1 > outvoted || is_tipped {
                     true => found.assert_breaks(Claim::NoStrikeIsNeeded),
@@ -90,5 +104,9 @@ fn the_plots_break_no_claim() {
     plots::two_restart_in_a_halt().assert_sound(&[]);
     plots::poor_lines_lack_an_input().assert_sound(&[]);
     plots::a_strike_beside_drops().assert_sound(&[]);
+    plots::a_verdict_is_out_of_reach().assert_sound(&[Drop]);
+    plots::an_heir_holds_what_was_lacked().assert_sound(&[Drop]);
+    plots::jurors_are_at_their_limit().assert_sound(&[Strike]);
+    plots::liars_promise_and_then_lack().assert_sound(&[Drop]);
     plots::a_removal_is_recorded_unheard().assert_sound(&[]);
 }

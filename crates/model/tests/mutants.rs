@@ -31,8 +31,8 @@ mod code {
 
 use check::{
     Case, Claim, Design, Field, Findings, Vote, agree, decide, declare, duel, fairness, finish,
-    impose, late_holder, plots, race, release, replace, search, silence, time_out, turn, walk,
-    wavering,
+    impose, late_holder, plots, race, release, replace, search, silence, stand_still, time_out,
+    turn, walk, wavering,
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -165,14 +165,23 @@ mutants! {
     only_decided_frames_need_witnesses breaks FramesHaveWitnesses in a_restart(Design::on_holders(3));
     streams_end_where_the_voter_is breaks FramesHaveWitnesses in a_restart(Design::on_holders(3));
     one_cell_makes_a_witness breaks FramesHaveWitnesses in a_restart(Design::on_holders(3).at_full_scale());
+    a_frame_has_a_holder_more breaks FramesHaveWitnesses in a_restart(Design::on_holders(4).at_full_scale());
     one_witness_will_do breaks FramesHaveWitnesses in a_restart(Design::on_holders(6));
 
     jury_under_a_quorum breaks ADropTakesAQuorum in holders(8, 1);
-    judges_off_the_jury breaks SettledIsFinal in |_| plots::poor_lines_lack_an_input();
+    judges_off_the_jury breaks NoDeadlock in |_| plots::poor_lines_lack_an_input();
     own_verdict_decides breaks NoDeadlock in holders(6, 1);
     one_of_any_jury_is_outvoted breaks ADropTakesAQuorum in holders(6, 0);
     firm_as_if_nobody_were_outvoted breaks SettledIsFinal in |_| plots::a_forked_verdict_tips_the_jury();
     nobody_is_outvoted breaks NoStrikeIsNeeded in |_| silence(Design::on_holders(8), 2, 0);
+
+    room_is_not_used breaks NoStrikeIsNeeded in |_| silence(Design::on_holders(8).with_room(), 3, 0);
+
+    one_promise_fewer breaks SettledIsFinal in |_| plots::liars_promise_and_then_lack();
+    promises_past_the_limit breaks NoDeadlock in |_| plots::jurors_are_at_their_limit();
+    a_promise_outweighs_a_verdict breaks SettledIsFinal in runs_of(Design::on_promises(4).liars(1));
+    marks_unnamed breaks SettledIsFinal in |_| plots::a_verdict_is_out_of_reach();
+    an_heir_promises breaks SettledIsFinal in |_| plots::an_heir_holds_what_was_lacked();
 
     one_lacked breaks HadCounts in struck_juror;
     own_word breaks OneRoll in struck_juror;
@@ -183,6 +192,8 @@ mutants! {
     a_majority_must_miss_it breaks OnlyTheAbsentTimeOut in |_| time_out(8, 0..5000);
     a_minority_may_miss_it breaks OnlyTheAbsentTimeOut in |_| time_out(8, 0..5000);
     leavers_outvote_the_rest breaks OnlyTheAbsentTimeOut in |_| time_out(5, 0..5000);
+    a_return_opens_the_window breaks OnlyTheAbsentTimeOut in |_| stand_still(8, 0..500);
+    a_racer_is_never_timed_out breaks OnlyTheAbsentTimeOut in |_| stand_still(8, 0..500);
 
     a_hung_game_countersigns breaks APlaceIsSignedFor in an_end_of(3);
     a_quitter_countersigns breaks APlaceIsSignedFor in an_end_of(3);

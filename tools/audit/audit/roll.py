@@ -60,9 +60,13 @@ class Place:
     def on_the_brink(self):
         return self.arrears >= BRINK
 
-    def on_a_poor_line(self, frame: int) -> bool:
+    def poorness(self, frame: int) -> int:
         just_back = self.returned > FIRST_FRAME and frame - self.returned < 16 * 60
-        return self.arrears > 0 or self.says["extra_delay"] > 0 or just_back
+        return self.says["extra_delay"] + 8 * (self.arrears > 0) + 4 * just_back
+
+
+def deadline_for(seat: int, mark: dict[str, str]) -> int:
+    return DEADLINES[int.from_bytes(bytes.fromhex(mark["deadlines"]), "little") >> 4 * seat & 15]
 
 
 def bits(seats):
@@ -113,18 +117,18 @@ class Roll:
             if not (cell := self.cell(juror, at)):
                 return False
             mark = read(cell[1])
-            deadline = DEADLINES[int.from_bytes(bytes.fromhex(mark["deadlines"]), "little") >> 4 * seat & 15]
-            if at - min(deadline + mark["extra_delay"], DEADLINES[-1]) >= frame:
+            if at - min(deadline_for(seat, mark) + mark["extra_delay"], DEADLINES[-1]) >= frame:
                 return bool(mark["lacked"] >> seat & 1)
 
     def is_dropped(self, seat, frame, played):
-        jury = [juror for juror in sorted(played) if juror != seat and self.places[juror].counted == frame - 1]
+        jurors = {it: self.places[it].poorness(frame - 1) for it in played if self.places[it].counted == frame - 1}
+        jury, outvoted = jurors.keys() - {seat}, 0
         # Up to version 6 every juror judged, and none was outvoted.
-        is_unanimous = self.log.version <= 6
-        for juror in [it for it in jury if self.places[it].on_a_poor_line(frame - 1) and not is_unanimous]:
-            if len(jury) > self.quorum:
-                jury.remove(juror)
-        outvoted = len(jury) > self.quorum and not is_unanimous
+        if self.log.version > 6:
+            poor = sorted((it for it in jurors if jurors[it] > 0), key=lambda it: (-jurors[it], it))
+            most = 1 + all(deadline_for(it, self.places[it].says) == 3 for it in jurors)
+            jury -= set([it for it in poor if it != seat][: max(0, len(jury) - self.quorum - most)])
+            outvoted = min(most, max(0, len(jury) - self.quorum))
         return (
             frame not in self.log.kept
             and len(jury) >= max(2, self.quorum - 1)
@@ -202,7 +206,11 @@ class Roll:
     def time_windows(self, frame, marks):
         members = len(self.members | marks.keys())
         quorum, minority = QUORUM[max(1, members)], (members - 1) // 2
-        enough = min(quorum, max(len(marks) - (minority - 1), (len(self.log.seats) - 1) // 2 + 1))
+
+        def enough_of(racers: int) -> int:
+            return min(quorum, max(racers - (minority - 1), (len(self.log.seats) - 1) // 2 + 1))
+
+        enough = enough_of(len(marks))
         blank = {seat for seat in self.active & marks.keys() if self.places[seat].counted < self.places[seat].since}
         for seat in sorted(self.members):
             place, deaf = self.places[seat], {by for by, mark in marks.items() if mark["unheard"] >> seat & 1}
@@ -211,7 +219,11 @@ class Roll:
             elif len(deaf | blank) < enough:
                 place.unheard = 0
             against = {by for by, mark in marks.items() if mark["expired"] >> seat & 1}
-            if place.term is None and (len(against & deaf) >= enough or place.unheard > WINDOW_WITH_TRANSIT):
+            if self.log.version <= 6:
+                has_expired = len(against & deaf) >= enough and place.term is None
+            else:
+                has_expired = len(against & deaf) >= enough_of(len(marks.keys() - {seat}))
+            if has_expired or (place.term is None and place.unheard > WINDOW_WITH_TRANSIT):
                 self.remove(seat, frame, "timed_out")
             elif place.term is None and len(against - deaf) >= quorum:
                 self.remove(seat, frame, "divergent")

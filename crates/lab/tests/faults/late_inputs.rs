@@ -9,8 +9,8 @@ use skidline_sync::{Change, Frame};
 use crate::race::{Race, parts, plan, seat};
 
 #[test]
-fn a_dying_peers_last_inputs_reach_only_two_others_and_count_everywhere() {
-    for heirs in [[0, 1], [6, 7]].map(|it| it.map(seat)) {
+fn a_dying_peers_last_inputs_reach_only_three_others_and_count_everywhere() {
+    for heirs in [[0, 1, 2], [5, 6, 7]].map(|it| it.map(seat)) {
         let plan = plan(5, "{ at_s = 2, kind = 'kill', seats = [3] }");
         let (mut to_heir, mut to_rest) = (Frame::START, Frame::START);
         let race = Race::tapped(&plan, |packet| {
@@ -46,18 +46,19 @@ fn a_dying_peers_last_inputs_reach_only_two_others_and_count_everywhere() {
 }
 
 #[test]
-fn those_that_reach_only_one_are_dropped_everywhere_or_nowhere() {
-    for heir in [0, 6] {
+fn those_that_reach_fewer_are_dropped_everywhere_or_nowhere() {
+    for heirs in [&[0][..], &[6], &[0, 1], &[6, 7]] {
         let race = Race::tapped(&plan(5, "{ at_s = 2, kind = 'kill', seats = [3] }"), |packet| {
             let last_moments = packet.racing_for > Some(Duration::from_millis(1850));
-            let is_lost = last_moments && packet.from == seat(3) && packet.to != seat(heir);
+            let is_lost =
+                last_moments && packet.from == seat(3) && !heirs.contains(&packet.to.index());
             if is_lost { Passage::Drop } else { Passage::Pass }
         });
-        assert!(race.drops(heir, 3)[0] < Frame(120), "it is outvoted");
+        assert!(race.drops(heirs[0], 3)[0] < Frame(120), "it is outvoted");
         for witness in (0..8).filter(|&witness| witness != 3) {
             assert_eq!(
                 (race.drops(witness, 3), race.loads(witness)),
-                (race.drops(heir, 3), vec![])
+                (race.drops(heirs[0], 3), vec![])
             );
         }
     }

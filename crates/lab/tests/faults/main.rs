@@ -19,5 +19,7 @@ mod poor_lines;
 mod race;
 mod regressions;
 mod rejoining;
+mod screens;
+mod thin_lines;
 mod twelve;
 mod verify;

@@ -9,6 +9,7 @@ mod dice;
 mod heir;
 pub mod plots;
 mod process;
+mod promises;
 mod signed;
 mod strike;
 mod witnesses;
@@ -32,6 +33,10 @@ pub struct Design {
     seats: usize,
     liars: usize,
     releases_on_holders: bool,
+    /// Whether a cell counts on promises too. The liars give every one, whatever they sign afterwards.
+    takes_promises: bool,
+    /// Whether every seat says that it has room.
+    has_room: bool,
     /// Whether a liar signs two streams.
     forks: bool,
     /// How far an acknowledgement reaches beyond its word.
@@ -49,6 +54,8 @@ impl Design {
             seats,
             liars: 0,
             releases_on_holders: false,
+            takes_promises: false,
+            has_room: false,
             forks: false,
             reach: 2,
             frames: 8,
@@ -59,6 +66,15 @@ impl Design {
     /// Release on holders too. Acknowledgements reach only two frames, so that runs come to that limit.
     pub fn on_holders(seats: usize) -> Design {
         Design { releases_on_holders: true, ..Design::on_words(seats) }
+    }
+
+    /// The whole of the library's rules. An acknowledgement must reach beyond all that its giver has signed.
+    pub fn on_promises(seats: usize) -> Design {
+        Design { takes_promises: true, reach: 5, ..Design::on_holders(seats) }
+    }
+
+    pub fn with_room(self) -> Design {
+        Design { has_room: true, ..self }
     }
 
     pub fn liars(self, liars: usize) -> Design {
@@ -100,7 +116,8 @@ fn play(design: Design, opening: Opening, steps: &[Step], run: Run) -> Run {
 /// So many seats fall silent in one frame. The last input of the first has reached only `had` of the rest by their deadlines.
 pub fn silence(design: Design, silent: usize, had: usize) -> Findings {
     sample(design.only, 0..1, |_, run| {
-        let mut world = World::new(design, Default::default(), run);
+        let with_room = Seats::ALL.filter(|_| design.has_room);
+        let mut world = World::new(design, Opening { with_room, ..Opening::default() }, run);
         let (all, gone) = (Seats::first(design.seats), Seats::first(silent));
         let (late, rest) = (Seats::first(1), all - gone);
         let lucky: Seats = rest.iter().take(had).collect();

@@ -47,8 +47,8 @@ pub struct Mark {
     pub blamed: Seats,
     /// The seats that it has not heard lately.
     pub unheard: Seats,
-    /// The suspended seats that it would remove. One that is `unheard` it has missed for a whole window, by its
-    /// own clock. Any other has voted for a wrong state at two checkpoints running.
+    /// The seats that it would remove. One that is `unheard` it has missed for a whole window, by its
+    /// own clock. Any other is suspended, and has voted for a wrong state at two checkpoints running.
     pub expired: Seats,
     /// The streams of suspended seats that are reaching it in time.
     pub ready: Terms,
@@ -72,6 +72,14 @@ pub enum Stance {
 }
 
 impl Mark {
+    /// Whether the screen of its signer, `by`, can wait for one more verdict on each input.
+    ///
+    /// No seat judges itself, so that is said in the place of its own deadline.
+    #[inline]
+    pub fn has_room(&self, by: Seat) -> bool {
+        self.deadlines.of(by) == Deadlines::ROOM
+    }
+
     /// The newest frame of `seat` that this mark, at `frame`, gives a verdict on.
     #[inline]
     pub fn judges(&self, frame: Frame, seat: Seat) -> Frame {
@@ -94,6 +102,9 @@ impl Deadlines {
     const STEPS: [u8; 16] = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 0, 30];
     /// No verdict sits further from the input that it is about.
     pub const LONGEST: i32 = Self::STEPS[15] as i32;
+
+    /// A seat gives this to itself to say that it [has room](Mark::has_room).
+    pub const ROOM: i32 = Self::STEPS[1] as i32;
 
     #[inline]
     pub fn of(self, seat: Seat) -> i32 {

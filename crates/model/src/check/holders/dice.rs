@@ -55,6 +55,7 @@ impl Dice {
         let odds = if self.design.forks { 0 } else { pick(rng, &[0, 0, 50, 100]) };
         opening.doomed = some(rng, seats, odds);
         opening.welcome = some(rng, seats - opening.doomed, 70);
+        opening.with_room = seats.filter(|_| self.design.has_room);
         opening
     }
 
