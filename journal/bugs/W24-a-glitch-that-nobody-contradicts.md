@@ -52,6 +52,13 @@ With 7 ms, one glitch among three now suspends its seat for about 4 s, on a load
 `glitch-with-slow-physics-among-three` shows the first, and is expected to fail. The second is fixed (`divergent-with-slow-physics-among-three`). The seat took every repair to be pressing, and played again from its last sound state, ever further behind. One that is out now fetches, and so casts the two wrong votes that remove it.
 Beside a liar that never votes, 1 ms of physics is enough to suspend a seat for one glitch: 4 of 4 real races, and none before. A tester found that last, and it is not traced. `a-slow-repair-beside-a-liar-of-three` is expected to fail.
 
+## What stands in the way
+[Two of three that race alone with slow physics could take each other's word](../data/left-to-try/a-slow-pair-reruns-nothing.patch), as a duel does. That takes the stall of `slow-physics-among-three` from 53% to 14%, in 8 races each.
+It is still over that test's 5%, probably for the first rerun, which shows that the physics is slow. And by the argument a glitch and a liar then make a certificate while the third seat is cut off, which today they can't.
+[A race that was written for that](../data/left-to-try/a-slow-pair-with-a-liar.toml) gave no wrong result in 8 runs, and it was not traced why. A stall is the lesser harm, so it is not built.
+
+In a duel the only second witness is a second run, and physics that takes over half of a frame has no time for one. Physics that is wrong twice alike has no witness at all.
+
 ## What failed
 A tester broke the first form twice. The seat found its glitch and then waited for ever for a certificate, and the row passed because it demanded no result. And the finish went ahead after 1.5 s, with the rerun still going.
 
