@@ -71,8 +71,12 @@ pub fn first_life(seat: Seat) -> Life {
 
 fn session(roster: &Roster, seat: Seat, life: Life, last: Frame, now: Time) -> Session<Stir> {
     let (lobby_wait, rejoin_window) = (Duration::from_millis(500), Duration::from_secs(2));
-    let config =
+    let mut config =
         Config { checkpoint_interval: INTERVAL, lobby_wait, rejoin_window, ..Config::default() };
+    // The eighth seat then says that it has no room, so three silent seats take a strike.
+    if seat.index() == 7 {
+        config.max_extra_delay = 0;
+    }
     let setup = Setup { config, ..Setup::new(roster.clone(), key(seat), life) };
     let mut session =
         Session::new(Stir { seats: roster.seats().len(), last }, setup, now).expect("a good setup");
