@@ -12,6 +12,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [holders](holders.md), [drops](drops.md), [eager](eager.md) | A frame is released on the holders of its cells, poor lines stay off the jury, and one juror can be outvoted. Friends can have frames shown as they are decided. |
 | | [juries](juries.md), [promises-of-jurors](promises-of-jurors.md) | The worst line leaves the jury, two are outvoted where that is free, and a cell is firm before its verdicts are signed. What a strike must wait for. |
 | | [lost-designs](lost-designs.md) | A drop in one crossing, twenty-four seats, a small jury and a star of hubs, and why each lost. |
+| | [left-of-the-rules](left-of-the-rules.md) | What failed or was not run of those rules, and a seat that dies just before the line. |
 | | [roll](roll.md) | Who races is worked out from those signatures, and not voted on. |
 | | [budgets](budgets.md) | A seat is charged what a quorum has each waited for it. |
 | | [poor-lines](poor-lines.md) | A poor line pays in lag of its own. |
