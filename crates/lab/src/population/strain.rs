@@ -12,6 +12,7 @@ use crate::seed::Dice;
 /// How many players of a race are behind one router, each with its share of the races.
 const HOUSEHOLDS: [(usize, u32); 4] = [(0, 70), (2, 18), (3, 6), (4, 6)];
 const SHARED_KBIT: [f64; 4] = [600.0, 1000.0, 2000.0, 5000.0];
+const LAN_MS: f64 = 0.5;
 /// The share of the other players whose uplink is throttled.
 const NARROW: f64 = 0.08;
 /// The share of 60 Hz games whose physics and drawing together take this long, which is over half a refresh.
@@ -39,6 +40,7 @@ pub(super) fn share_a_line(scenario: &mut Scenario, lines: &mut [Line], dice: &m
             line => line,
         };
     }
+    scenario.network.lan_ms = Some(LAN_MS);
     household
 }
 
@@ -56,7 +58,10 @@ pub(super) fn slow_down(scenario: &mut Scenario, dice: &mut Dice) -> Seats {
         let spec = &mut scenario.seats[seat.index()];
         let is_slow = spec.display_hz == Some(60.0) && dice.random_bool(SLOW);
         if is_slow {
-            spec.step_us = Some(dice.random_range(SLOW_US));
+            let both = dice.random_range(SLOW_US);
+            let physics = dice.random_range(both / 5..both * 4 / 5);
+            spec.step_us = Some(physics);
+            spec.draw_us = Some(both - physics);
         }
         is_slow
     })
@@ -71,4 +76,5 @@ pub(super) fn remember(spec: &mut SeatSpec, line: Line, dice: &mut Dice) {
     };
     let has_raced = dice.random_bool(0.8);
     spec.spiky_line = dice.random_bool(spiky) && has_raced;
+    spec.thin_line = line == Line::Narrow && has_raced;
 }
