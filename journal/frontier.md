@@ -45,6 +45,8 @@ The two agree on the one figure that both gave: 59% for words on a drop, against
 
 ## After the cliffs
 
+**The code of "after" is at `3a327e01`, and was taken out of the tree again,** since it failed the gate. The tree races as "before".
+
 800 races of 60 s, before and after the changes to the jury, the uplink and the screen. The two are `29fc81e0` and `3a327e01`. Nothing was tuned to the second seed. The last three rows are 100 races each of `smooth`, whose stall at p99 was 0.14% in all.
 
 | | seed 1: before | after | goal | server, our lag | seed 9300611: before | after | server, our lag |
@@ -66,7 +68,7 @@ What stands in the way is as it was: 60 and 48% of their stall waits for words o
 
 Before, the checker flagged race 546 of the second seed: seat 3 went out before the line, was not back by the result, and kept its place. After, it flagged nothing. That was not traced, so it may be luck.
 
-In 200 strained races with records, on the second seed, a quarter of all stall has no event, and the lag at p99 is 31 frames. So some races live with a full line from end to end. They were not traced either, and are the next thing to look at.
+In 200 strained races with records, with a LAN in each house and part of a slow game's time spent on drawing, on the second seed, a quarter of all stall has no event, and the lag at p99 is 31 frames. So some races live with a full line from end to end. They were not traced either, and are the next thing to look at.
 
 ## What was wrong
 
