@@ -8,6 +8,7 @@ mod errands;
 mod gate;
 mod pages;
 mod peers;
+mod pressure;
 mod spent;
 
 use std::collections::HashMap;
@@ -63,6 +64,8 @@ pub async fn serve(league: Arc<League>, listener: TcpListener, stop: impl Future
     let most = u64::from(league.settings.rate.get()) * CONNECTION_SECONDS;
     let (mut connections, mut open) = (JoinSet::new(), HashMap::<IpAddr, u64>::new());
     let (mut owners, room) = (HashMap::new(), Arc::new(Semaphore::new(room_for_clients(&league))));
+    let (mut watching, its) = (JoinSet::new(), league.clone());
+    watching.spawn(async move { its.gate.pressure.watch().await });
     let (mut stop, draining) = (pin!(stop), watch::Sender::new(()));
     loop {
         // The rest wait their turn in the listener's backlog.
@@ -136,7 +139,7 @@ async fn attend(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let began = Instant::now();
+    let (began, _open) = (Instant::now(), league.gate.pressure.open());
     let route =
         request.extensions().get::<MatchedPath>().map_or("other", MatchedPath::as_str).to_owned();
     // A balancer and a monitor ask for these, by a way of their own.

@@ -17,10 +17,12 @@ use skidline_sync::PublicKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::bodies::{Arriving, SlowLane};
+use super::pressure::Pressure;
 use super::spent::{Spent, Use};
 use crate::batch::{Batcher, By, Lane};
 use crate::copies::{self, Ask, Copies};
 use crate::database::{Database, Servers};
+use crate::leases::Room;
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 use crate::tables::Nonce;
@@ -52,6 +54,7 @@ pub struct Gate {
     longest_paper: usize,
     addresses: DefaultKeyedRateLimiter<IpAddr>,
     keys: DefaultKeyedRateLimiter<PublicKey>,
+    pub pressure: Pressure,
     copies: Arc<Copies>,
     /// The nonces of the requests that name this copy.
     pub spent: Spent,
@@ -83,6 +86,7 @@ impl Gate {
             longest_paper: LONGEST_PAPER + PAPER_PER_SECOND * settings.longest_race() as usize,
             addresses: RateLimiter::keyed(quota(settings.rate)),
             keys: RateLimiter::keyed(quota(per_key)),
+            pressure: Pressure::default(),
             copies: copies.clone(),
             spent: Spent::default(),
             nonces: Batcher::new(lane, database, metrics, spend),
@@ -147,6 +151,7 @@ impl Gate {
     async fn authenticate<const IS_LONG: bool>(
         &self,
         request: Request,
+        room: &Room,
     ) -> Result<ByPlayer<IS_LONG>, Refusal> {
         let longest = if IS_LONG { self.longest_paper } else { LONGEST_MESSAGE };
         let (head, body) = request.into_parts();
@@ -166,16 +171,19 @@ impl Gate {
         let credentials = credentials.ok_or(Refusal::Unsigned)?;
         let Credentials { key, time, .. } = credentials;
         // The signature is most of what a request costs, so one that can't be served goes before that.
-        if used_early.is_none() && credentials.copy.is_none() {
-            if self.nonces.is_swamped() {
-                return Err(self.servers.turn_away());
-            }
-            // Newcomers go first, and before any paper has to. So they make no outage.
-            let is_pressed =
-                self.nonces.is_pressed() || self.papers.available_permits() < MOST_PAPERS / 2;
-            if is_pressed && !IS_LONG && !body.windows(6).any(|it| it == br#""file""#) {
-                return Err(Refusal::Unavailable);
-            }
+        let is_a_newcomer = used_early.is_none() && credentials.copy.is_none();
+        if is_a_newcomer && self.nonces.is_swamped() {
+            return Err(self.servers.turn_away());
+        }
+        // Entries go before any paper has to, and so make no outage. Those who are in the queue, or called, go last.
+        let is_pressed =
+            self.nonces.is_pressed() || self.papers.available_permits() < MOST_PAPERS / 2;
+        if (is_a_newcomer && is_pressed || self.pressure.refuses_an_entry())
+            && (&head.method, head.uri.path()) == (&Method::POST, "/v1/queue")
+            && !body.windows(6).any(|it| it == br#""file""#)
+            && !room.is_queueing(&key)
+        {
+            return Err(Refusal::Unavailable);
         }
         let place = IS_LONG.then(|| self.papers.clone().try_acquire_owned());
         let _place = place.transpose().map_err(|_| self.servers.turn_away())?;
@@ -270,6 +278,6 @@ impl<const IS_LONG: bool> FromRequest<Arc<League>> for ByPlayer<IS_LONG> {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, league: &Arc<League>) -> Result<Self, Refusal> {
-        league.gate.authenticate(request).await
+        league.gate.authenticate(request, &league.leases.room).await
     }
 }

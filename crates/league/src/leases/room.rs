@@ -200,6 +200,15 @@ impl Room {
         self.lock().guests.contains_key(key)
     }
 
+    /// Whether it waits, or has a call that may still be fetched.
+    pub fn is_queueing(&self, key: &PublicKey) -> bool {
+        let state = self.lock();
+        let is_called = |it: &Guest| {
+            it.calling.is_some() || it.call.strong_count() > 0 && it.stub.held_until > 0
+        };
+        state.waiting.contains_key(key) || state.guests.get(key).is_some_and(|it| is_called(it))
+    }
+
     /// None while the key is pinned or unsettled, or this copy has no term.
     pub fn pin(self: &Arc<Self>, key: PublicKey) -> Option<(Pin, Parting)> {
         let mut state = self.lock();
