@@ -146,7 +146,7 @@ impl Counter {
         Ok(Seated { race, keys, seat, owed: 0, has_result, is_fresh: true })
     }
 
-    /// A race's first copies are filed together. Later ones take turns, so that only those with a new signature are verified.
+    /// Copies are filed together. One that this leaves out is verified and filed by itself, if it has anything new.
     pub async fn take_result(
         self: &Arc<Self>,
         id: &str,
@@ -162,14 +162,16 @@ impl Counter {
                 && race.folio.as_ref().is_some_and(|it| it.votes == Some(votes))
                 && signers.iter().zip(kept).all(|(&its, &kept)| (its - kept).is_empty())
         };
-        let gathered = match seated.has_result {
-            false => self.gather((&desk, &seated), &result, (identity, votes)).await?,
-            true => seated.is_fresh.then(|| seated.race.clone()),
-        };
-        let race = match gathered {
-            Some(race) => race,
-            None => self.look_up(By::Player, id).await?.into(),
-        };
+        let mut race = seated.race.clone();
+        if seated.has_result && !seated.is_fresh {
+            race = self.look_up(By::Player, id).await?.into();
+        }
+        if !has_it_all(&race) {
+            race = match self.gather((&desk, &seated), &result, (identity, votes)).await? {
+                Some(filed) => filed,
+                None => self.look_up(By::Player, id).await?.into(),
+            };
+        }
         if has_it_all(&race) {
             return Ok(receipt(&race, identity));
         }

@@ -89,7 +89,7 @@ impl Gate {
             pressure: Pressure::default(),
             copies: copies.clone(),
             spent: Spent::default(),
-            nonces: Batcher::new(lane, database, metrics, spend),
+            nonces: Batcher::wide(2, lane, database, metrics, spend),
             slow: SlowLane::default(),
             papers: Arc::new(Semaphore::new(MOST_PAPERS)),
             opened: Instant::now(),
