@@ -9,6 +9,8 @@ use crate::{Relay, Site, unix_ms};
 
 /// A player who keeps racing asks for its relays again after this. Their logins last twice as long, and a race.
 pub const RELAYS_KEPT: Duration = Duration::from_secs(1800);
+/// A player keeps its relays while their place is no more than this further than its nearest. Timings differ by as much.
+pub const SETTLED_MS: u16 = 5;
 /// A timing this old may be of another network, and so gives way to the next.
 const TIMING_KEPT_MS: i64 = 900_000;
 
@@ -29,6 +31,14 @@ pub struct Lease {
     pub at_ms: i64,
     /// The nearest place, and the addresses that were of no use, as the league was told.
     pub told: (Option<String>, Vec<String>),
+}
+
+impl Lease {
+    /// Whether the league would let a player with these `delays` keep it.
+    pub fn is_near(&self, delays: &BTreeMap<String, u16>) -> bool {
+        let its = self.told.0.as_ref().and_then(|it| delays.get(it));
+        delays.values().all(|&ms| its.is_some_and(|&it| it <= ms.saturating_add(SETTLED_MS)))
+    }
 }
 
 impl Bearings {
@@ -63,5 +73,18 @@ impl Bearings {
         let mut delays = Vec::from_iter(least);
         delays.sort_by_key(|it| it.1);
         delays
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relays_are_asked_for_again_only_once_another_place_is_clearly_nearer() {
+        let lease = Lease { relays: Vec::new(), at_ms: 0, told: (Some("a".into()), Vec::new()) };
+        let is_near = |a, b| lease.is_near(&[("a".into(), a), ("b".into(), b)].into());
+        assert!(is_near(10, 30) && is_near(15, 10) && !is_near(16, 10));
+        assert!(!lease.is_near(&[("b".into(), 10)].into()));
     }
 }

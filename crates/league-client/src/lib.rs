@@ -28,7 +28,7 @@ mod timing;
 #[cfg(not(target_arch = "wasm32"))]
 mod trust;
 
-pub use bearings::RELAYS_KEPT;
+pub use bearings::{RELAYS_KEPT, SETTLED_MS};
 #[cfg(not(target_arch = "wasm32"))]
 pub use blocking::{BlockingClient, Called};
 pub use client::{Client, Error, time_to_send};

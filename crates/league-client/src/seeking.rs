@@ -137,7 +137,8 @@ impl Seeker {
             (self.client.bearings().lease.clone(), self.entry.home().map(String::from));
         let age = |it: &Lease| Duration::from_millis(unix_ms().abs_diff(it.at_ms));
         let held = Vec::from_iter(old.iter().flat_map(|it| &it.relays).map(|it| it.url.clone()));
-        if let Some(old) = old.as_ref().filter(|it| age(it) < RELAYS_KEPT && it.told.0 == home)
+        if let Some(old) =
+            old.as_ref().filter(|it| age(it) < RELAYS_KEPT && it.is_near(&self.entry.delays))
             && unusable.iter().all(|it| !held.contains(it) || old.told.1.contains(it))
         {
             return Ok(old.relays.clone());

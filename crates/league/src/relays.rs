@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use skidline_league_client::{
-    Entry, FURTHEST_MS, ICE, RELAYS_KEPT, Relay, RelayRequest, Site, unix_ms,
+    Entry, FURTHEST_MS, ICE, RELAYS_KEPT, Relay, RelayRequest, SETTLED_MS, Site, unix_ms,
 };
 use skidline_sync::Config;
 use skidline_webrtc::IceServer;
@@ -21,8 +21,6 @@ use pools::{Pool, Use};
 const MOST_SITES: usize = 64;
 /// A login lasts for twice its race's length and this, since a seat that rejoins needs it again.
 const LOGIN_SLACK_SECONDS: u64 = 600;
-/// A player keeps its relays while their place is no more than this further than its nearest. Timings differ by as much.
-const SETTLED_MS: u16 = 5;
 /// Of the addresses that a player says it holds, or can't use, so many are looked at.
 const MOST_URLS: usize = 16;
 
