@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use skidline_league_client::{Client, Error, RacePage, RaceState, Seeker, Step, http_client};
-use skidline_net::fresh_key;
-use skidline_sync::SecretKey;
+use skidline_league_client::{
+    Client, Error, RacePage, RaceState, Seeker, Step, http_client, unix_ms,
+};
+use skidline_net::{fresh_key, fresh_life};
+use skidline_sync::{Frame, SecretKey};
 use tokio::time::timeout;
 
 use crate::field::*;
@@ -150,4 +152,27 @@ async fn if_the_heir_dies_too_those_keys_wait_and_others_do_not() {
     assert!(timeout(Duration::from_secs(8), duel.race()).await.is_err(), "a key is in two races");
     duel.players = [(); 2].map(|()| (fresh_key(), client()));
     duel.race().await;
+}
+
+/// Two of three are losing, quit, and hand in nothing. A stranger then hands in a result of a race whose name it has made up.
+#[tokio::test]
+async fn a_paper_of_a_race_that_was_never_called_makes_no_outage() {
+    let field = Field::open("--seats 3 --outage 90 --hearing 0 --seconds 3600").await;
+    field.until_up().await;
+    for is_pestered in [false, true] {
+        let race = field.race().await;
+        let record = race.start().abandon(seat(0), seats("0"), Frame(120), &order("012"));
+        field.record(&race, &record).await.unwrap();
+        if is_pestered {
+            let made_up = format!("{:011x}{}", unix_ms() + 500, fresh_life());
+            let result = race.start().finish(order("012"));
+            assert!(field.copies[0].hand_in_result(&fresh_key(), &made_up, &result).await.is_err());
+        }
+        // For the next note of uptime.
+        let noted = format!("SELECT id FROM league WHERE up_at > {}", unix_ms() + 2500);
+        field.until_found(&noted).await;
+        field.sql(&format!("UPDATE races SET due = {} WHERE state = 'reported'", unix_ms())).await;
+        field.until_rated(&race).await;
+        assert_eq!(field.places(&race).await, "123", "with the stranger's paper: {is_pestered}");
+    }
 }
