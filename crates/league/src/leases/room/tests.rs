@@ -40,3 +40,15 @@ fn a_key_is_not_given_up_while_it_is_being_called_and_keeps_its_place_when_it_is
     assert_eq!(room.release(TERM, &key).unwrap().place, Some((Life::default(), 1000)));
     assert!(room.look(1000).is_empty() && place(&room, 2000).is_none());
 }
+
+/// The roster takes its build from whoever gets the first seat.
+#[test]
+fn a_ticket_that_has_changed_its_build_since_it_was_matched_is_not_called_with_it() {
+    let room = with_a_guest(1000);
+    place(&room, 1000);
+    let matched = room.look(1000).remove(0);
+    let other = Ticket { build: ("other".into(), 0), signed_at: 1001, ..Ticket::clone(&matched) };
+    room.enter(&other, &Board::default(), (None, false), 1001);
+    let called = room.begin_call(&[&matched], 1000).unwrap_or_default();
+    assert!(called.iter().all(|it| it.0.build == matched.build), "two builds are in one race");
+}
