@@ -121,10 +121,8 @@ impl Counter {
 
     async fn look_up(&self, by: By, id: &str) -> Result<Race, Refusal> {
         let if_absent = self.if_absent(id);
-        self.lookups.ask_by(by, id.into()).await?.ok_or_else(|| match if_absent {
-            Refusal::Unavailable => self.lookups.turn_away(by),
-            unknown => unknown,
-        })
+        // That is no outage, since anyone can make up a name. A race that is saved late is marked by itself.
+        self.lookups.ask_by(by, id.into()).await?.ok_or(if_absent)
     }
 
     /// The race as the database has it, and the seat that `key` has in it.

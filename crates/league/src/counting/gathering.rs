@@ -166,7 +166,11 @@ impl Counter {
         if !copies.outlasts {
             return file().await;
         }
-        if copies.backlog.saved() >= seated.owed {
+        // A race that has only just been called may be owed for a moment, which is no outage.
+        let saved = copies.backlog.until_saved(seated.owed);
+        if copies.backlog.saved() >= seated.owed
+            || !self.absence.is_away() && timeout(5 * PATIENCE, saved).await.is_ok()
+        {
             let mut filing = pin!(file());
             let outcome = match timeout(PATIENCE, &mut filing).await {
                 Ok(outcome) => outcome,

@@ -338,7 +338,7 @@ impl Room {
             guests.contains_key(&it.key)
                 && waiting
                     .get(&it.key)
-                    .is_some_and(|kept| kept.life == it.life && kept.expires > now)
+                    .is_some_and(|kept| kept.is_matched_as(it) && kept.expires > now)
         };
         if !group.iter().all(waits) {
             return None;

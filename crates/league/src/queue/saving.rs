@@ -19,6 +19,8 @@ use crate::leases::lock_own;
 use crate::tables::{Bar, Race, SignedCall, TermId};
 
 const OWED_AT_A_TIME: usize = 500;
+/// A race that has gone out, and is saved later than this, may have had a paper refused meanwhile.
+const LATE_MS: i64 = 2000;
 const LOOK_EVERY: Duration = Duration::from_millis(40);
 
 /// Gives the keys that are barred, or whose lease `term` can't be shown to have. It saves each call that has none of those.
@@ -34,7 +36,7 @@ pub async fn save_if_free(
     let bars: Vec<Bar> = transaction.select(Bar::AFTER, [list(&keys), unix_ms().into()]).await?;
     doubted.extend(bars.iter().map(|it| it.key));
     let is_whole = |it: &&Made| it.stubs.iter().all(|it| !doubted.contains(&it.key));
-    write(&mut transaction, &Vec::from_iter(calls.iter().filter(is_whole))).await?;
+    write(&mut transaction, &Vec::from_iter(calls.iter().filter(is_whole)), false).await?;
     transaction.commit().await.map(|()| doubted)
 }
 
@@ -75,7 +77,7 @@ async fn save_owed(database: &Database, calls: Vec<&Made>) -> Result<BTreeSet<Te
     let holders = BTreeMap::from_iter(rows.into_iter().map(|it| (it.key, it.holder)));
     let is_whole = |it: &&Made| it.stubs.iter().all(|it| holders.get(&it.key) == Some(&it.holder));
     let (whole, rest): (Vec<_>, Vec<_>) = calls.into_iter().partition(is_whole);
-    write(&mut transaction, &whole).await?;
+    write(&mut transaction, &whole, true).await?;
     // It may have changed nothing, after a commit that the standby lacks.
     transaction.vouch().await?;
     transaction.commit().await?;
@@ -83,7 +85,7 @@ async fn save_owed(database: &Database, calls: Vec<&Made>) -> Result<BTreeSet<Te
 }
 
 /// Under the locks of the keys' rows. It may be done twice, by a copy and by its heir, and after later calls.
-async fn write(transaction: &mut Transaction, calls: &[&Made]) -> Result<()> {
+async fn write(transaction: &mut Transaction, calls: &[&Made], is_owed: bool) -> Result<()> {
     let mut stubs = BTreeMap::new();
     for stub in calls.iter().flat_map(|it| &it.stubs) {
         let latest = stubs.entry(stub.key).or_insert(stub);
@@ -92,7 +94,12 @@ async fn write(transaction: &mut Transaction, calls: &[&Made]) -> Result<()> {
     let columns = ["calls", "life", "race", "seat", "signed_at", "held_until", "expires", "lives"];
     let changes = overwrite(columns.into_iter()) + " WHERE tickets.calls < excluded.calls";
     transaction.insert::<_, Value>(&Vec::from_iter(stubs.into_values()), &changes).await?;
-    let races = Vec::from_iter(calls.iter().map(|it| &it.race));
+    let in_time = Race::id_at(unix_ms() - LATE_MS);
+    let race = |it: &&Made| match is_owed && it.race.id < in_time {
+        true => Race { lost: Race::MAYBE_LOST, ..it.race.clone() },
+        false => it.race.clone(),
+    };
+    let races = Vec::from_iter(calls.iter().map(race));
     transaction.insert::<_, Value>(&races, "NOTHING").await?;
     let lately = Race::id_at(unix_ms() - CALL_KEPT_MS);
     let fresh = calls.iter().filter(|it| it.race.id >= lately);

@@ -102,6 +102,9 @@ async fn players_with_leases_race_on_and_their_results_are_counted_afterwards_un
     assert!(timeout(Duration::from_secs(4), duel.race()).await.is_err(), "a key is in two races");
     until("that it is ready", async || status(field, 0, "GET /ready").await == 200).await;
     drop(outage);
+    field
+        .until_found(&format!("SELECT id FROM races WHERE id = '{}' AND lost = 2", second.id()))
+        .await;
     for (race, state) in [(&first, RaceState::Finished), (&second, RaceState::Open)] {
         let path = format!("/v1/races/{}", race.id());
         let is_so = async || match http_client(None)
@@ -130,7 +133,9 @@ async fn the_heir_saves_the_calls_of_a_copy_that_dies_in_an_outage_and_their_key
     drop(outage);
     field.until_found("SELECT 1 AS found WHERE (SELECT COUNT(*) FROM copies) = 1").await;
     assert_eq!(
-        field.count(&format!("SELECT id FROM races WHERE id = '{}' AND lost = 0", race.id())).await,
+        field
+            .count(&format!("SELECT id FROM races WHERE id = '{}' AND lost <> 1", race.id()))
+            .await,
         1
     );
     assert!(timeout(Duration::from_secs(5), duel.race()).await.is_err(), "a key is in two races");
