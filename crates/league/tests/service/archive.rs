@@ -86,3 +86,23 @@ async fn an_archived_race_is_in_its_days_file_keeps_its_receipt_and_is_never_cou
     assert_eq!(field.standings(&races[0]).await[0].wins, 1);
     assert_eq!(hand_in(&late).await.unwrap().0.state, RaceState::Finished);
 }
+
+/// A restore loses a race, and its day is archived before any of its players is back.
+#[tokio::test]
+#[should_panic(expected = "known issue L1101")]
+async fn a_race_that_a_restore_has_lost_comes_back_though_its_day_is_archived() {
+    let (field, folder) = (Field::open("--seats 2").await, tempfile::tempdir().unwrap());
+    let (race, copy) = (called(&field, 3), &field.copies[0]);
+    let (file, call) = (race.start().finish(order("01")).to_json(), || Ok(Some(race.call.clone())));
+    let sent =
+        copy.hand_in_called(&race.keys[0], race.id(), PaperKind::Result, file.as_bytes(), call);
+    let receipt = sent.await.unwrap().1;
+    let tables = ["races", "papers", "placings", "players", "books"];
+    field.sql(&tables.map(|it| format!("DELETE FROM {it}")).join(";")).await;
+    let operator = League::open_existing(field.settings.clone()).await.unwrap();
+    let before = unix_ms() - 2 * DAY_MS;
+    operator.archive(Archive { before, to: folder.path().into() }).await.unwrap();
+    assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+    let lost = copy.lost(&race.keys[0], &[receipt]).await.unwrap();
+    assert_eq!(lost, [race.id()], "known issue L1101: it is in no file, and passes for archived");
+}
