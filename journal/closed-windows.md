@@ -1,5 +1,7 @@
 # A window that has closed stays closed
 
+**Its code is at `3a327e01`, and not in the tree.**
+
 ## The problem
 
 In `away-while-restarts-stop-the-finish`, seats 5 and 6 are dead for 16 s while new processes hold the race up. Version 6 gave no result in 30 races of 30. Version 7 finished 10 of them, and removed neither seat.

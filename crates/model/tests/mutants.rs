@@ -31,8 +31,8 @@ mod code {
 
 use check::{
     Case, Claim, Design, Field, Findings, Vote, agree, decide, declare, duel, fairness, finish,
-    impose, late_holder, plots, race, release, replace, search, silence, stand_still, time_out,
-    turn, walk, wavering,
+    impose, late_holder, plots, race, release, replace, search, silence, time_out, turn, walk,
+    wavering,
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -165,7 +165,6 @@ mutants! {
     only_decided_frames_need_witnesses breaks FramesHaveWitnesses in a_restart(Design::on_holders(3));
     streams_end_where_the_voter_is breaks FramesHaveWitnesses in a_restart(Design::on_holders(3));
     one_cell_makes_a_witness breaks FramesHaveWitnesses in a_restart(Design::on_holders(3).at_full_scale());
-    a_frame_has_a_holder_more breaks FramesHaveWitnesses in a_restart(Design::on_holders(4).at_full_scale());
     one_witness_will_do breaks FramesHaveWitnesses in a_restart(Design::on_holders(6));
 
     jury_under_a_quorum breaks ADropTakesAQuorum in holders(8, 1);
@@ -184,8 +183,6 @@ mutants! {
     a_majority_must_miss_it breaks OnlyTheAbsentTimeOut in |_| time_out(8, 0..5000);
     a_minority_may_miss_it breaks OnlyTheAbsentTimeOut in |_| time_out(8, 0..5000);
     leavers_outvote_the_rest breaks OnlyTheAbsentTimeOut in |_| time_out(5, 0..5000);
-    a_return_opens_the_window breaks OnlyTheAbsentTimeOut in |_| stand_still(8, 0..500);
-    a_racer_is_never_timed_out breaks OnlyTheAbsentTimeOut in |_| stand_still(8, 0..500);
 
     a_hung_game_countersigns breaks APlaceIsSignedFor in an_end_of(3);
     a_quitter_countersigns breaks APlaceIsSignedFor in an_end_of(3);

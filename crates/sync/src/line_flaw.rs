@@ -8,25 +8,22 @@ const UNSEEN: u8 = b'.';
 
 /// What can be wrong with a machine's own line, and is worth knowing before a race.
 ///
-/// Each has a short *record* of the last races. Every `Player` keeps both. One that is lost, torn or old costs at most
+/// Each has a short *record* of the last races. Every `Player` keeps it. One that is lost, torn or old costs at most
 /// a few stalls, or some frames of lag for a few races.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LineFlaw {
     /// See [`Node::recall_spikes`].
     Spikes,
-    /// See [`Node::recall_thin_uplink`].
-    ThinUplink,
 }
 
 impl LineFlaw {
-    /// Both.
-    pub const ALL: [LineFlaw; 2] = [LineFlaw::Spikes, LineFlaw::ThinUplink];
+    /// All of them.
+    pub const ALL: [LineFlaw; 1] = [LineFlaw::Spikes];
 
     /// What to keep its record under.
     pub fn name(self) -> &'static str {
         match self {
             LineFlaw::Spikes => "spikes",
-            LineFlaw::ThinUplink => "thin-uplink",
         }
     }
 
@@ -48,7 +45,6 @@ impl LineFlaw {
     pub fn recall(self, node: &mut Node) {
         match self {
             LineFlaw::Spikes => node.recall_spikes(),
-            LineFlaw::ThinUplink => node.recall_thin_uplink(),
         }
     }
 
@@ -56,7 +52,6 @@ impl LineFlaw {
     pub fn seen_by(self, node: &Node) -> Option<bool> {
         match self {
             LineFlaw::Spikes => node.had_spike(),
-            LineFlaw::ThinUplink => node.had_thin_uplink(),
         }
     }
 
@@ -64,7 +59,6 @@ impl LineFlaw {
     fn enough_of(self) -> (usize, usize) {
         match self {
             LineFlaw::Spikes => (2, 5),
-            LineFlaw::ThinUplink => (1, 1),
         }
     }
 

@@ -202,11 +202,7 @@ class Roll:
     def time_windows(self, frame, marks):
         members = len(self.members | marks.keys())
         quorum, minority = QUORUM[max(1, members)], (members - 1) // 2
-
-        def enough_of(racers: int) -> int:
-            return min(quorum, max(racers - (minority - 1), (len(self.log.seats) - 1) // 2 + 1))
-
-        enough = enough_of(len(marks))
+        enough = min(quorum, max(len(marks) - (minority - 1), (len(self.log.seats) - 1) // 2 + 1))
         blank = {seat for seat in self.active & marks.keys() if self.places[seat].counted < self.places[seat].since}
         for seat in sorted(self.members):
             place, deaf = self.places[seat], {by for by, mark in marks.items() if mark["unheard"] >> seat & 1}
@@ -215,11 +211,7 @@ class Roll:
             elif len(deaf | blank) < enough:
                 place.unheard = 0
             against = {by for by, mark in marks.items() if mark["expired"] >> seat & 1}
-            if self.log.version <= 6:
-                has_expired = len(against & deaf) >= enough and place.term is None
-            else:
-                has_expired = len(against & deaf) >= enough_of(len(marks.keys() - {seat}))
-            if has_expired or (place.term is None and place.unheard > WINDOW_WITH_TRANSIT):
+            if place.term is None and (len(against & deaf) >= enough or place.unheard > WINDOW_WITH_TRANSIT):
                 self.remove(seat, frame, "timed_out")
             elif place.term is None and len(against - deaf) >= quorum:
                 self.remove(seat, frame, "divergent")

@@ -19,6 +19,5 @@ mod poor_lines;
 mod race;
 mod regressions;
 mod rejoining;
-mod thin_lines;
 mod twelve;
 mod verify;

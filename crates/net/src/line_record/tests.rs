@@ -1,4 +1,4 @@
-use skidline_sync::LineFlaw::{Spikes, ThinUplink};
+use skidline_sync::LineFlaw::Spikes;
 
 use super::*;
 
@@ -53,20 +53,9 @@ fn another_file_of_that_name_is_left_alone() {
 }
 
 #[test]
-fn an_uplink_is_as_thin_as_it_was_in_the_last_race() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("thin-uplink.txt");
-    let after = |race: char| {
-        note(&path, ThinUplink, race == 'x').unwrap();
-        if is_expected(&path, ThinUplink) { 'x' } else { '.' }
-    };
-    assert_eq!(String::from_iter(".x..xx.".chars().map(after)), ".x..xx.");
-}
-
-#[test]
 fn races_with_folders_of_their_own_can_share_one_record() {
     let home = tempfile::tempdir().unwrap();
     let race = |name| DataFolder::new(home.path().join(name)).with_line_records_in(home.path());
-    let paths = ["first", "second"].map(|it| LineRecord::new(&race(it), ThinUplink).path.unwrap());
-    assert_eq!(paths, [(); 2].map(|()| home.path().join("thin-uplink.txt")));
+    let paths = ["first", "second"].map(|it| LineRecord::new(&race(it), Spikes).path.unwrap());
+    assert_eq!(paths, [(); 2].map(|()| home.path().join("spikes.txt")));
 }

@@ -197,9 +197,8 @@ pub fn confirm_end<G: Game>(
     let Statement { places, teams, payload, .. } = statement;
     // The ranking goes by the log's removals, so those must follow from the marks too.
     let ((log, roll), lineup) = (record, record.0.lineup());
-    let is_late = |gone| Some(gone) == after_the_last(log, roll);
     let was_gone = |&(gone, seat): &(Frame, Seat)| {
-        (!roll.played().contains(seat) || roll.forfeits_from(seat).is_some() || is_late(gone))
+        (!roll.played().contains(seat) || roll.forfeits_from(seat).is_some())
             && roll.last_counted(seat).0 < gone
     };
     let kept = lineup.members() - roll.members() - roll.played();
@@ -208,8 +207,7 @@ pub fn confirm_end<G: Game>(
         let crossed =
             PerSeat::from_fn(|it| ranking.contains(&it).then(|| finished_at(it)).flatten());
         let place = finisher(&crossed, (seat, gone), roll, &Vec::from_iter(log.recorded()));
-        lineup.finisher(seat) == place
-            && (place.is_none() || !roll.members().contains(seat) || is_late(gone))
+        lineup.finisher(seat) == place && (place.is_none() || !roll.members().contains(seat))
     };
     if Hash::of(&saved(game, state)) != *hash {
         Err(other("state"))
@@ -236,16 +234,11 @@ fn has_charges(statement: &Statement, roll: &Roll) -> bool {
     roll.charged().0.starts_with(&statement.charged)
 }
 
-/// The frame from which a seat that raced in the last is gone, if its window closed in a standstill. No input shows that.
-fn after_the_last(log: &Log, last: &Roll) -> Option<Frame> {
-    (log.protocol() >= 7).then(|| last.frame() + 1)
-}
-
 /// Checks that the log has recorded only what the roll `made`. The frames of removals order the last places.
 fn confirm_records(log: &Log, roll: &Roll, made: &[Decision]) -> Result<(), InvalidReplay> {
     // No input shows whether a seat that was out at the last frame has countersigned it.
     let is_forfeit = |it: &Decision| {
-        let since = roll.forfeits_from(it.seat).or(after_the_last(log, roll));
+        let since = roll.forfeits_from(it.seat);
         since.is_some_and(|since| *it == Decision::new(it.seat, Change::Remove, since, it.why))
     };
     let mut recorded = (1..log.height()).flat_map(|height| log.decisions(height));

@@ -14,15 +14,6 @@ const FORGET: u32 = 128;
 /// Links learn of a new queue one after another, and that must not hide it.
 const WIDEST: Duration = Duration::from_millis(30);
 
-/// What all links show, and what those do that leave the house. The others don't pass the line, and hide its queue.
-///
-/// Only the pace goes by the second, since among near peers three liars could pass for all that are outside.
-#[derive(Debug, Default)]
-pub struct Bloats {
-    pub all: Bloat,
-    pub outside: Bloat,
-}
-
 #[derive(Debug, Default)]
 pub struct Bloat {
     noise: Duration,

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use crate::base::time::Micros;
 use crate::base::{Few, sorted};
-use crate::network::hubs::Hubs;
 use crate::network::link::{Link, Links};
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Relays;
@@ -86,8 +85,6 @@ pub struct Routes {
     /// For each peer, the streams of which it sent a link that fits no run held here. Only that
     /// peer is told, or a liar's false links would have everyone sending whole runs all the time.
     pub unanchored: PerSeat<Seats>,
-    /// How this peer's own inputs get to the others.
-    pub hubs: Hubs,
 }
 
 impl Routes {

@@ -4,16 +4,15 @@
 
 use std::time::Duration;
 
-use super::narrows::Narrows;
 use crate::Time;
 use crate::base::time::Beat;
 
 /// When all links are this much slower than usual, the queue is on this side.
 pub const QUEUEING: Duration = Duration::from_millis(4);
 /// How long after slowing down it takes for the reports to show it.
-pub const REACTION: Duration = Duration::from_millis(1200);
-/// In bytes a second: the slowest line assumed unless it is [narrow](Narrows), and how fast a second of calm raises the estimate.
-pub const SLOWEST: f64 = 44_000.0;
+const REACTION: Duration = Duration::from_millis(1200);
+/// In bytes a second: the slowest line assumed, and how fast a second of calm raises the estimate.
+const SLOWEST: f64 = 44_000.0;
 const RECOVERY: f64 = 500.0;
 
 /// The same for a line that has yet to carry a race. It is probed until a queue first shows.
@@ -31,10 +30,6 @@ const DRAINING: f64 = 32_000.0;
 /// In bytes a second: below this, one signed run to every peer is more than a beat can take.
 const THIN: f64 = 85_000.0;
 
-/// While a big snapshot is served, how much more of its speed a line is given, and how much faster it recovers up to that.
-const FILLED: f64 = 1.12;
-const HASTE: f64 = 16.0;
-
 /// In kbit/s: the most that a race takes if no limit is set.
 const RACE_KBIT: u32 = 950;
 /// The share of a fast line that a race and a snapshot take together, and the most in bytes a second.
@@ -42,22 +37,13 @@ const RACE_KBIT: u32 = 950;
 const SHARE: f64 = 0.6;
 const MOST_WITH_A_SNAPSHOT: f64 = 1_000_000.0;
 
-/// What a line has been given.
-#[derive(Debug, Default)]
-struct Load {
-    /// In bytes: in about the last second, and in all.
-    recent: f64,
-    total: u64,
-    is_serving: bool,
-}
-
 #[derive(Debug)]
 pub struct Uplink {
-    /// In bytes a second: the configured limit, and what the line is believed to take.
+    /// In bytes a second: the configured limit, what the line is believed to take, and recent use.
     limit: f64,
     rate: f64,
-    load: Load,
-    pub narrows: Narrows,
+    used: f64,
+    sent: u64,
     /// The most that the spacing of datagrams allows.
     speed: f64,
     /// What a second of calm adds to the rate.
@@ -84,8 +70,8 @@ impl Uplink {
         Uplink {
             limit,
             rate: limit,
-            load: Load::default(),
-            narrows: Narrows::UNTRIED,
+            used: 0.0,
+            sent: 0,
             speed: limit,
             growth: RECOVERY,
             queueing: Duration::ZERO,
@@ -122,20 +108,14 @@ impl Uplink {
             self.growth = PROBING;
         }
         self.queueing = queueing;
-        if !self.load.is_serving {
-            self.narrows.handle_queue(bloat, self.load.recent, (now, elapsed));
-        }
-        self.load.recent *= 1.0 - elapsed.min(1.0);
+        self.used *= 1.0 - elapsed.min(1.0);
     }
 
     fn speed_up(&mut self, elapsed: f64) {
         if self.growth == PROBING && self.rate < self.limit {
             self.probed = self.updated;
         }
-        // The first pieces make a queue before their spacing is known, and the cut for that is far too deep.
-        let is_short = self.load.is_serving && self.rate < self.speed && self.speed < self.limit;
-        let growth = if is_short { self.growth.max(HASTE * RECOVERY) } else { self.growth };
-        self.rate = (self.rate + growth * elapsed).min(self.limit);
+        self.rate = (self.rate + self.growth * elapsed).min(self.limit);
         (self.proven, self.in_vain) = (self.updated - self.probed >= 2 * REACTION, Some(0));
         if self.proven {
             self.growth = RECOVERY;
@@ -143,9 +123,9 @@ impl Uplink {
     }
 
     fn slow_down(&mut self, bloat: Duration) {
-        let least = self.rate <= SLOWEST && self.load.recent <= SLOWEST * 1.05;
+        let least = self.rate <= SLOWEST && self.used <= SLOWEST * 1.05;
         self.in_vain = self.in_vain.map(|times| if least { times + 1 } else { 0 });
-        self.rate = (self.rate * 0.85).min(self.load.recent * 0.92).max(SLOWEST);
+        self.rate = (self.rate * 0.85).min(self.used * 0.92).max(SLOWEST);
         self.slowed = self.updated;
         if self.in_vain >= Some(2) {
             // The queue is another program's, or no queue at all but a longer route.
@@ -157,28 +137,16 @@ impl Uplink {
 
     /// Notes a datagram that was this long on the wire. Gives all the bytes so far.
     pub fn handle_datagram(&mut self, bytes: usize) -> u64 {
-        self.load.recent += bytes as f64;
-        self.load.total += bytes as u64;
-        self.load.total
+        self.used += bytes as f64;
+        self.sent += bytes as u64;
+        self.sent
     }
 
     /// Takes the speeds that links show. One alone may be a liar's, and the fastest is a tenth too fast by chance.
     pub fn handle_speeds(&mut self, speeds: impl IntoIterator<Item = f64>) {
         let mut speeds = speeds.into_iter();
         let fastest = speeds.next().zip(speeds.reduce(f64::max)).map(|(one, rest)| one.max(rest));
-        let share = 0.85 * if self.load.is_serving { FILLED } else { 1.0 };
-        self.speed = fastest.map_or(self.limit, |speed| (speed * share).max(SLOWEST));
-    }
-
-    /// Takes whether a big snapshot is being served to a seat that is out. That fills any line, which tells nothing of it.
-    pub fn handle_serving(&mut self, is_serving: bool) {
-        self.load.is_serving = is_serving;
-    }
-
-    /// Takes a beat in which this peer races. If it `has_housemates`, the line's speed is not all its own.
-    pub fn handle_racing(&mut self, has_housemates: bool) {
-        let is_thin = SLOWEST < self.speed && self.speed < THIN.min(self.limit);
-        self.narrows.handle_racing(is_thin && !has_housemates);
+        self.speed = fastest.map_or(self.limit, |speed| (speed * 0.85).max(SLOWEST));
     }
 
     /// Whether it may go beyond its pace in this `beat`, and has yet to.
@@ -200,8 +168,7 @@ impl Uplink {
     pub fn is_in_doubt(&self) -> bool {
         let is_tried = self.growth == PROBING && self.rate < self.limit;
         self.in_vain.is_some()
-            && self.narrow_pace() >= SLOWEST
-            && (is_tried || self.speed < THIN.min(self.limit) || self.load.recent > UNTRIED)
+            && (is_tried || self.speed < THIN.min(self.limit) || self.used > UNTRIED)
     }
 
     pub fn is_thin(&self) -> bool {
@@ -210,13 +177,7 @@ impl Uplink {
 
     /// The bytes a second that may be sent just now.
     pub fn pace(&self) -> f64 {
-        let usual = if self.queueing >= DEEP { DRAINING } else { self.rate.min(self.speed) };
-        usual.min(self.narrow_pace())
-    }
-
-    /// The same, as far as only the narrows hold it back. Pieces would never come with what those leave.
-    pub fn narrow_pace(&self) -> f64 {
-        if self.load.is_serving { f64::INFINITY } else { self.narrows.pace() }
+        if self.queueing >= DEEP { DRAINING } else { self.rate.min(self.speed) }
     }
 }
 
