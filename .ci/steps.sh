@@ -41,7 +41,7 @@ behind() {
     started=$(mktemp "$logs/XXXXXX.status")
     # With job control a lane is a process group that can be ended whole, and doesn't ignore SIGINT.
     set -m
-    { trap "echo \$? >${started@Q}" EXIT; eval "$1"; } </dev/null &
+    { trap 'exit 143' INT TERM HUP; trap "echo \$? >${started@Q}" EXIT; eval "$1"; } </dev/null &
     set +m
     lanes[$started]=$1 processes[$started]=$!
 }
