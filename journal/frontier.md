@@ -12,7 +12,7 @@ The models are kind to the server: it has no last mile, never fails, sends every
 
 ## What they showed, before the cliffs were mended
 
-200 races of seed 9100417, to which nothing was tuned. Each cell is the lag in frames / mean stall in per cent / the percentage frozen for over 250 ms / inputs lost.
+200 races of seed 9100417, to which nothing was tuned, by the rules of `4351253b`. Each cell is the lag in frames / mean stall in per cent / the percentage frozen for over 250 ms / inputs lost.
 
 | | we | server, our lag | server, least lag | server, rollback 60 | oracle, our lag (its least lag) |
 |---|---|---|---|---|---|
@@ -43,6 +43,35 @@ Everyone's stall at p99 is 13 people in 200 races, and two long cuts hold most o
 The first trial asked the node why its next frame was held, by a method that copied the rules of finality and so would change with them. The lab now notes only when each frame was decided, and reads from the trace when it was settled.
 The two agree on the one figure that both gave: 59% for words on a drop, against "about 60". The price is that a missing input, missing verdicts and a strike are one column.
 
+## After the cliffs
+
+**The code of "after" is at `3a327e01`, and was taken out of the tree again,** since it failed the gate. The tree races as "before".
+
+800 races of 60 s, before and after the changes to the jury, the uplink and the screen. The two are `29fc81e0` and `3a327e01`. Nothing was tuned to the second seed. The last three rows are 100 races each of `smooth`, whose stall at p99 was 0.14% in all.
+
+| | seed 1: before | after | goal | server, our lag | seed 9300611: before | after | server, our lag |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| everyone's stall at p99, % | 4.61 | 2.99 | 2.8 | 2.50 | 6.27 | 4.91 | 4.52 |
+| everyone's lag | 7.64 | 7.64 | 7.64 | | 7.75 | 7.72 | |
+| inputs lost by each | 8.16 | 8.24 | 8.57 | 10.3 | 8.74 | 8.87 | 11.8 |
+| wired players' mean stall | 0.16 | 0.15 | 0.08 | 0.005 | 0.20 | 0.19 | 0.004 |
+| the same at p99 | 0.99 | 0.91 | 0.5 | 0.08 | 1.28 | 1.03 | 0.08 |
+| wired players frozen, % | 1.13 | 0.47 | 0.3 | 0 | 0.97 | 0.76 | 0 |
+| their lag | 6.91 | 6.91 | 6.9 | | 6.93 | 6.91 | |
+| the same at a chosen delay | | 5.89, stalling 0.25 | 5.2 | | | | |
+| lag on `world` | 11.19 | 11.02 | 10.5 | | | 10.99 | |
+| on `jitter` | 11.75 | 10.75 | 10.5 | | | 10.74 | |
+| on `edge` | 16.04 | 16.04 | 16 | | | 16.03 | |
+
+**Most goals are missed.** The tail came down to within 0.8 of the oracle's, which is 2.25 and 4.17. Wired players gained little but fewer long freezes.
+What stands in the way is as it was: 60 and 48% of their stall waits for words on a drop, and 70 and 60% comes with another's spike. Records of lines take it only to 0.13, for 0.15 frames of everyone's lag.
+
+Before, the checker flagged race 546 of the second seed: seat 3 went out before the line, was not back by the result, and kept its place. After, it flagged nothing. That was not traced, so it may be luck.
+
+In 200 strained races with records, with a LAN in each house and part of a slow game's time spent on drawing, on the second seed, a quarter of all stall has no event, and the lag at p99 is 31 frames. So some races live with a full line from end to end. They were not traced either, and are the next thing to look at.
+
 ## What was wrong
 
-A model's first margin came from its delays over the whole race. For one player the oracle then had a lag of 64 frames, which is the cap of a second. It now goes by the first second and a half. The tables above are from before that.
+For one player in 1,300 the oracle has a lag of 64 frames, which is its cap of a second. The guess was that a model's first margin came from its delays over the whole race.
+It now goes by the first second and a half, and the first tables above are from before that. But another seed has such a player still, again on a thin line.
+Its inputs always count with the oracle, so this may be the true lag behind a download's long queue. It adds 0.1 to the oracle's mean lag, and ours are not touched.
