@@ -47,7 +47,7 @@ pub struct Teamwork {
     #[arg(long, value_name = "SECONDS", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=300))]
     pub outage: u32,
     /// Share each mode's players out among the copies, by their nearest --relay or --region. Give it to every copy.
-    // Without it one copy calls all races of a mode and build, which is enough for over 1,000 a second. It is off since players
+    // Without it one copy calls all races of a mode and build, at about 10 ms of CPU for each race. It is off since players
     // of different places then meet only after 5 s, and in turns. Turn it on once that copy is busy. See `journal/pools.md`.
     #[arg(long)]
     pub pool_by_place: bool,
