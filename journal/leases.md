@@ -48,6 +48,8 @@ It is written by hand, and is not the code. It has no change of heir, no third c
 
 ### Where to attack it
 
+[A second reader did](attacks-on-leases.md), and found three faults beside the argument.
+
 - A replica that was not synchronous, or a restore under running copies, takes leases back. With `--outage` a key can then have two holders until the database is next asked.
 - Case 4 takes "another process answers at its address" for death. Two copies with one `--copy-address` would break that. So would a machine whose steady clock stops while it is suspended, if its heir's does too.
 - A row is swept 20 minutes after its lease was taken, at the earliest, and a guest is renewed after ten. A copy whose clock is over ten minutes ahead could sweep a live one.
