@@ -42,7 +42,7 @@ Sending bare before the channel opens now matters only to links that are dialled
 | `str0m`'s ICE, with passwords derived from the two keys | It has no way to say a new address, so a restart would still need letters. `paths.rs` already overrides its choice of path and holds back most of its checks. Not built. |
 | Relays in the call as before, and only home addresses in the entry | Two who hide could not learn each other's relayed address, and taking one costs two round trips after the call. Not built. |
 | Plain UDP's probes, and the session's own gossip of addresses | They know one socket and no relay. Not built. |
-| **Checks of our own, sealed under the pair's key** | Chosen. `check.rs` and `wire.rs` are about 450 lines, and replace the letters that were left at relays. `paths.rs` still chooses. |
+| **Checks of our own, sealed under the pair's key** | Chosen. `check.rs` and `wire.rs` are about 400 lines, and replace the letters that were left at relays. `paths.rs` still chooses. |
 
 - **As private and authentic as before.** A check is ChaCha20-Poly1305, under a key from the two seats' X25519 secret, its sender and the race's name. So the addresses in it are hidden as they were under the introducer's TLS. Its nonce is the number
   that the answer must repeat, and comes from the system, where `str0m`'s could be predicted. The race's own datagrams have not changed.
