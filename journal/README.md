@@ -106,6 +106,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [version-6](version-6.md), [when-a-leaver-may-go](when-a-leaver-may-go.md), [one-more-word](one-more-word.md), [detours](detours.md), [sticks](sticks.md) | What is behind the fixes of version 6. |
 | [join](join/README.md) | How two trees became version 7, and what was nearly lost: [the rules](join/the-rules.md), [the lab](join/checker-and-tables.md), [the model and the audit](join/model-and-audit.md), [sockets and folders](join/sockets-and-folders.md), [the transports](join/transports.md), [the lobby and the page](join/lobby-and-page.md), [the bindings](join/bindings.md), [the league](join/league.md) and [saved files](join/saved-files.md). |
 | [second-reading-of-version-7](second-reading-of-version-7.md) | Each test, limit and checker that changed or went in that version. |
+| [second-reading-of-links-and-lines](second-reading-of-links-and-lines.md) | Attacks by reading on the links, thin lines, closed windows and juries, and the tests that changed with them. |
 
 ## Decisions that were replaced
 
