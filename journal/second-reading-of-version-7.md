@@ -84,3 +84,25 @@ Its seven other names, and two strangers' tests, were renamed or replaced by the
 
 So the first three are regressions, and are not mended. They were found by searching the new rules, which favours the release: it has races that only it fails.
 The last is [X8](bugs/X-no-fix.md), which the release has too. But in this race the release gave no answer, and version 7 can give a wrong one.
+
+## The three regressions
+
+**The mends are at `3a327e01`, and not in the tree,** where these races still fail.
+
+| race | cause | mend | after |
+|---|---|---|---|
+| `a-far-seat-gives-up-its-delay` | A deadline is the link's need less the seat's extra delay, with one frame to spare. The frame that it gave back took that one, and a signed run is a little slower. | Two frames to spare, up to the shortest deadline. | 0 of 12 |
+| `a-clock-step-beside-two-liars` | No clock stepped. Two seats took the liars for near, signed sooner as loners, and gave that back. The deadlines waited for a mark that was due anyway. | A deadline follows at once when its seat gives some back. | 0 of 40 |
+| `a-clumpy-line-among-twelve` | No uplink was full. A far seat with clumps of 3 frames was charged until it was benched, and took no delay: the rule for a rough line in debt had been [deleted](deleted-rules.md#deleted). | That rule is back. | 0 of 10 |
+
+Two frames to spare at any distance mended the first two by itself. But a seat would then gain a frame by declaring a delay, which the model's `DelayGainsNothing` forbids.
+For the third, a delay for clumps, or for a large debt, did as well on six seeds. One on probation alone did not.
+
+With these mends, `three-floods-at-the-finish` showed a false alarm of the checker. A liar came back, had 30 inputs dropped and none counted, and its removal was dated before that return. Every seat agreed on the drops.
+
+### A second reading of `895341c5` and `93b559aa`
+
+By reading alone. Neither can change a result.
+
+- `895341c5` has no test of its own. A seat that is back while its spell still counts as hopeless gives up several frames of delay in one beat, if it took them while out. Its first late cells can then be dropped.
+- `93b559aa` does nothing new in a duel or among three. In a bare quorum of three of four, one liar that is late for half a second draws both honest clocks back, by up to 300 ms each time. It could stop that race anyway, but now it can also slow it and keep its inputs.

@@ -1,0 +1,41 @@
+# A screen that follows a queue
+
+**Its code is at `3a327e01`, and not in the tree.** It came with other changes to the core, and there was no time to put them through the whole gate together.
+
+The cushion stopped at 208 ms. Behind a download, or a round trip of 400 ms, frames come later than that, so the screen skipped ahead and stalled again, up to 260 times in a race. Downloads were a third of the population's worst hundredth.
+
+## One rule for both
+
+A stall leaves the screen where it is. It skips ahead only once it is six frames behind the **newest** wait. After a spike the newest frame is in time, so it skips as it did. Behind a queue or far away it is not, so the screen stays, and doesn't ease back either.
+
+Three smaller things go with it.
+
+- A stall puts the screen back by the frames that it lacks. It was a frame for each refresh, which at 144 Hz is 2.4 for each that was lacked.
+- Waits of over 110 ms behind a full downlink are not remembered, so the lag ends with the download.
+- At 600 ms no wait has been measured when the countdown ends. The first cushion then goes by the second longest round trip.
+
+## Measured
+
+Seed 7. Each cell is the mean stall in per cent, and the mean of the players' median lags in frames.
+
+| | `more/download`, its owner, 3 races | 20 owners of a download behind 200 ms or more, in the population | round trips of 400 ms | of 600 ms (`more/satellite`) |
+|---|---|---|---|---|
+| before | 5.0, 21 | 2.77, 9.5 | 9.1, 23.9 | 10.8, 36 |
+| the rule | 1.06, 22 | 0.64, 9.0 | 0.05, 24.9 | 2.5, 37 |
+| and a download's waits are not remembered | 1.07, 10 | 0.64, 8.6 | | |
+| and back by the frames lacked | 1.07, 10 | 0.61, 8.5 | 0.05, 24.9 | |
+| and a first cushion from the round trips | | | | 0.03, 37 |
+
+The queue of `more/download` is 1.2% of its race, so that is one stall. In 70 races of 30 s, everyone's stall went from 0.57 to 0.47%, and from 9.3 to 4.6% at p99, at the same lag.
+
+In 800 races of seed 1, with the juries and the thin lines too, everyone's stall at p99 went from 4.61 to 2.99%, for a goal of 2.8. On seed 9300611 it went from 6.27 to 4.91.
+
+## What failed
+
+- To forget every wait behind a full downlink cost a stall after a route had grown by 70 ms. Hence the 110 ms.
+- A first cushion that was set in the countdown's last beat came too late for half of the displays, which had shown frame 0 by then.
+- A first trial raised the cap to 500 ms. That mended 400 ms, and left 3.5% at 600, from a freeze at the start.
+
+## Left as it is
+
+A queue of 800 ms still puts its player out. A duel's clock waits for the rival, so a download slows both players. `downlink-stays-full` still fails: it is of when a seat signs, not of its screen.
