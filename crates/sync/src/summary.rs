@@ -43,6 +43,7 @@ pub struct Summary {
     /// How often its physics differed from the others'.
     pub desyncs: u32,
     /// How long the player waited before and after the race.
+    #[serde(skip_serializing_if = "Phases::is_untimed")]
     pub phases: Phases,
 }
 
@@ -65,6 +66,12 @@ pub struct Phases {
     pub signing_ms: Option<u32>,
     /// From that until the disk has it.
     pub saving_ms: Option<u32>,
+}
+
+impl Phases {
+    fn is_untimed(&self) -> bool {
+        *self == Phases::default()
+    }
 }
 
 /// An [`Ending`] without its particulars.
