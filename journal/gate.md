@@ -16,6 +16,7 @@ All are of a fresh clone, on 32 virtual AMD EPYC cores. All but the third had th
 | `e787e718` | 45 | **Passed,** in the old order, without the league at scale |
 | `3a327e01` | 27 | **Failed,** in the new order, and its table, `smooth` and two searches were ended by hand. C's layout pin, the fuzzers and the audit failed, by [changes to the core](unreleased.md). Three lanes were wrongly taken for failed |
 | `d7e399dc` | 33 | **Failed** in one test of 60 steps: a summary's JSON had grown past 300 bytes. That is mended in the product |
+| `34e85cc2` | 34 | **Passed,** in CI, in the new order |
 
 ## The run of `d7e399dc`
 
@@ -108,6 +109,7 @@ Those are of the old order. The new one has not been measured change by change:
 - **Knowing a lane by its process's id.** Ids wrap round within minutes, and once Bash has given one to another child it forgets the lane's status. A lane now leaves its status in a file.
 - **The sleepers on 12 busy cores.** Worlds stalled for up to 90% of a race, and the league answered 503. A second copy of the wave ran beside them by mistake, and passed on the other 20. They now have the whole machine, in two waves, which costs about 100 s.
 - **Idle priority as a way to share the machine.** With `sched_autogroup_enabled`, each shell is a group with an equal share, so `nice` and `chrt --idle` count only within it. Write to `/proc/self/autogroup` too.
+- **A test that a seat's holder doesn't yet know that it was passed over.** It failed once in some dozens of runs. The holder's thread looks every 500 ms, and a launch passes it after 3,005 ms, so the sixth look and the launch were milliseconds apart. The product did what it says. The test now asks that before the launch, and afterwards holds both the look without a beat and the word that only a beat gives.
 
 ## What stands in the way of 30 minutes
 

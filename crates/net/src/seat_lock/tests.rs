@@ -79,14 +79,21 @@ fn a_launch_goes_on_once_the_holder_has_been_frozen_for_three_seconds_and_keeps_
 fn a_holder_that_wakes_finds_that_it_was_passed_over() {
     let place = tempdir().unwrap();
     let mut first = take(&place, "seat").unwrap();
-    let _second = take(&place, "seat").unwrap();
     assert!(!first.is_passed_over());
+    let _second = take(&place, "seat").unwrap();
+    // Its thread looks twice a second, and so may know already. But only a beat tells the game.
     let woken = now();
     while !first.is_passed_over() {
+        assert!(now() - woken < 10 * FROZEN);
+        thread::sleep(RETRY);
+    }
+    assert!(!first.take_was_passed_over());
+    while !first.take_was_passed_over() {
         assert!(now() - woken < 10 * FROZEN);
         first.beat();
         thread::sleep(RETRY);
     }
+    assert!(first.is_passed_over());
 }
 
 #[test]
