@@ -279,7 +279,7 @@ fn placing(all: &Placings, seat: usize, key: PublicKey) -> Option<Placing> {
     Some(Placing { race, key, place, is_partial, blame, note, change: rating, fine, at: all.at })
 }
 
-fn standing(
+pub fn standing(
     rank: Option<i64>,
     Player { key, name, form, score, barred_until, .. }: Player,
 ) -> Standing {

@@ -1,43 +1,59 @@
-//! Holds what the league confirmed against what it now shows, through its public interface alone.
+//! Holds what the league confirmed against what it now shows, by its public interface or else in its database.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::Result;
-use skidline_league_client::{Leaderboard, PlayerPage, RacePage, RaceState, Standing};
-use skidline_sync::{PublicKey, RaceResult};
+use anyhow::{Context, Result, ensure};
+use skidline_league_client::{Board, Leaderboard, PlayerPage, RacePage, RaceState, Standing};
+use skidline_sync::{PublicKey, RaceResult, Seats};
 use skidline_terminal::say;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::{Books, Load};
+use crate::board;
 use crate::counting::signers;
+use crate::database::{Database, list};
 use crate::http::PAGES_KEPT;
 use crate::rating::Form;
+use crate::tables::{Paper, Player};
 use crate::trials::fill;
 
-pub async fn check(load: &Arc<Load>, books: Books) -> Result<bool> {
+/// The races or players in one read of the database.
+const AT_A_TIME: usize = 200;
+
+/// A race's page, and the signers of its result.
+type Shown = (RacePage, Vec<Seats>);
+
+pub async fn check(load: &Arc<Load>, books: Books, database: Option<String>) -> Result<bool> {
+    let database = match database {
+        Some(url) => Some(Database::open(&url, load.league, false).await?),
+        None => None,
+    };
     let Books { players: ours, confirmed, mut faults, .. } = books;
     let readers = Arc::new(Semaphore::new(64));
     let before = |key: &PublicKey| ours[key].number.map(fill::form).unwrap_or_default();
     // So that no page is from before the last result.
     tokio::time::sleep(PAGES_KEPT).await;
-    let read = |race: &String| {
-        let (load, readers, path) = (load.clone(), readers.clone(), format!("/v1/races/{race}"));
-        let client = load.client();
-        async move {
-            let page = load.insist(&readers, || client.get::<RacePage>(&path)).await?;
-            let path = format!("{path}/result");
-            let result = load.insist(&readers, || client.get::<RaceResult>(&path)).await?;
-            anyhow::Ok((page, signers(&result)))
-        }
-    };
-    let (mut pages, mut due) =
-        (JoinSet::from_iter(confirmed.keys().map(read)), HashMap::<PublicKey, Form>::new());
-    while let Some(page) = pages.join_next().await {
-        let Ok((page, kept)) =
-            page?.inspect_err(|error| faults.push(format!("a race is lost: {error}")))
-        else {
+    let (names, mut due) =
+        (Vec::from_iter(confirmed.keys().cloned()), HashMap::<PublicKey, Form>::new());
+    let (mut unread, mut reads) =
+        (names.chunks(if database.is_some() { AT_A_TIME } else { 1 }), JoinSet::new());
+    let mut shown = Vec::new();
+    loop {
+        let Some((page, kept)) = shown.pop() else {
+            let room = if database.is_some() { 3 } else { 64 } - reads.len();
+            for some in unread.by_ref().take(room) {
+                match database.clone() {
+                    Some(database) => reads.spawn(stored_races(database, some.to_vec())),
+                    None => reads.spawn(shown_race(load.clone(), readers.clone(), some[0].clone())),
+                };
+            }
+            match reads.join_next().await.transpose()? {
+                Some(Ok(some)) => shown = some,
+                Some(Err(error)) => faults.push(format!("a race is lost: {error}")),
+                None => break,
+            }
             continue;
         };
         let race = &confirmed[page.roster.race()];
@@ -61,9 +77,10 @@ pub async fn check(load: &Arc<Load>, books: Books) -> Result<bool> {
         }
     }
     let (players, busiest) = (due.len(), due.values().map(|it| it.races).max().unwrap_or(0));
-    let standings = match load.filled.is_empty() {
-        true => leaderboard(load, &readers).await?,
-        false => own_pages(load, &readers, Vec::from_iter(due.keys().copied())).await?,
+    let standings = match (&database, Vec::from_iter(due.keys().copied())) {
+        (Some(database), keys) => stored_players(database, &keys).await?,
+        (None, _) if load.filled.is_empty() => leaderboard(load, &readers).await?,
+        (None, keys) => own_pages(load, &readers, keys).await?,
     };
     for shown in standings.iter().filter(|it| ours.contains_key(&it.key)) {
         let due = due.remove(&shown.key).unwrap_or_default();
@@ -80,6 +97,37 @@ pub async fn check(load: &Arc<Load>, books: Books) -> Result<bool> {
         "{races} races confirmed, of {players} players, the busiest in {busiest}. Lost, counted twice or refused: {wrong}"
     );
     Ok(races > 0 && wrong == 0)
+}
+
+async fn shown_race(load: Arc<Load>, readers: Arc<Semaphore>, race: String) -> Result<Vec<Shown>> {
+    let (client, path) = (load.client(), format!("/v1/races/{race}"));
+    let page = load.insist(&readers, || client.get::<RacePage>(&path)).await?;
+    let path = format!("{path}/result");
+    let result = load.insist(&readers, || client.get::<RaceResult>(&path)).await?;
+    Ok(vec![(page, signers(&result))])
+}
+
+async fn stored_races(database: Database, races: Vec<String>) -> Result<Vec<Shown>> {
+    let pages = board::races(&database, &races).await?;
+    ensure!(pages.len() == races.len(), "it is one of {races:?}");
+    let sql = "SELECT * FROM papers WHERE race IN LIST($1)";
+    let papers: Vec<Paper> = database.connect().await?.select(sql, [list(&races)]).await?;
+    let with_signers = |page: RacePage| {
+        let paper = papers.iter().find(|it| it.race == page.roster.race());
+        let file = &paper.with_context(|| format!("{} has no paper", page.roster.race()))?.file;
+        Ok((page, signers(&RaceResult::from_json(file)?)))
+    };
+    pages.into_iter().map(with_signers).collect()
+}
+
+async fn stored_players(database: &Database, keys: &[PublicKey]) -> Result<Vec<Standing>> {
+    let (sql, mut all) = (format!("SELECT * FROM {}", Player::AMONG), Vec::new());
+    for some in keys.chunks(10 * AT_A_TIME) {
+        let its = Player::among(some, &Board::default());
+        let players: Vec<Player> = database.connect().await?.select(&sql, its).await?;
+        all.extend(players.into_iter().map(|it| board::standing(None, it)));
+    }
+    Ok(all)
 }
 
 async fn leaderboard(load: &Load, readers: &Semaphore) -> Result<Vec<Standing>> {
