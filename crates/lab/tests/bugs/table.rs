@@ -59,6 +59,7 @@ pub const ROWS: &[Row] = &[
     row("W207", "fork-of-seat-9", &[Void]),
     row("W314", "two-restarts-and-a-deaf-third", &[SettledIsFinal]),
     row("W314", "a-late-input-and-two-restarts", &[SettledIsFinal, ResultFor(&[0, 1, 2])]),
+    row("W314", "two-restarts-beside-a-cut-among-five", &[SettledIsFinal, ResultFor(&[0, 1])]),
     row("W315", "paced-backlog-hides-a-standstill", &[Keeps(&[0])]),
     row("R80", "a-sleeper-that-quits-denies-the-result", &[ResultFor(&[0, 1])]),
     row("R80", "a-sleeper-of-eight-quits", &[ResultFor(&[5])]),
