@@ -74,9 +74,19 @@ impl Fixture {
         let ranking = signers.iter().chain(removed.iter().rev().copied()).collect();
         let outcome = Outcome::Finished { frame: Frame(LAST), hash: state(LAST), ranking };
         let (charged, lives, standings) = (vec![0; 8], vec![None; 8], None);
-        let (race, (places, teams, payload)) = ("race".into(), Default::default());
-        let statement =
-            Statement { race, removed, outcome, charged, lives, standings, places, teams, payload };
+        let (race, (places, teams, payload, order)) = ("race".into(), Default::default());
+        let statement = Statement {
+            race,
+            removed,
+            outcome,
+            charged,
+            lives,
+            standings,
+            places,
+            teams,
+            payload,
+            order,
+        };
         let result = Verified { text: "agreed".into(), statement, signers, finishers: Seats::NONE };
         let results = PerSeat::from_fn(|seat| signers.contains(seat).then(|| Ok(result.clone())));
         Fixture { record, results, crossed: None }

@@ -34,9 +34,9 @@ pub use blocking::{BlockingClient, Called};
 pub use client::{Client, Error, time_to_send};
 pub use errands::{Done, Errands, HandedIn, LONGEST_MESSAGE, Report, WithErrands};
 pub use messages::{
-    About, Board, Call, Entrant, Entry, FURTHEST_MS, Folio, ICE, Link, LinkKind, Lost, MOST_DELAYS,
-    MOST_RECEIPTS, Mode, Party, Problem, RaceState, Reached, Receipt, Relay, RelayRequest, Site,
-    Wait, paper_id, proof_id,
+    About, Board, Call, Entrant, Entry, FURTHEST_MS, Folio, ICE, LONGEST_CHOICE, Link, LinkKind,
+    Lost, MOST_DELAYS, MOST_RECEIPTS, Mode, Party, Problem, RaceState, Reached, Receipt, Relay,
+    RelayRequest, Site, Wait, paper_id, proof_id,
 };
 pub use pause::Pause;
 pub use platform::http_client;

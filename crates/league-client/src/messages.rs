@@ -98,11 +98,17 @@ pub const FURTHEST_MS: u16 = 110;
 /// The most `delays` in an entry.
 pub const MOST_DELAYS: usize = 16;
 
+/// The most bytes in an entry's `choice`.
+pub const LONGEST_CHOICE: usize = 64;
+
 /// A request for a race.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Entry {
     /// What others see the player as. Up to 40 bytes.
     pub name: String,
+    /// What the player has picked, such as a kart and a track, in any plain text of up to 64 bytes. The league only passes it on.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub choice: String,
     /// The life of the process that will race. Asking again with the same one is the same entry.
     #[schema(value_type = String)]
     pub life: Life,
@@ -163,9 +169,12 @@ pub struct Party {
 }
 
 /// The answer while there is no race yet. Ask again at once, or the entry lapses.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Wait {
     pub waited_ms: i64,
+    /// How many wait for this mode and build where the player does, the player too. It is up to a second old.
+    #[serde(default)]
+    pub waiting: Option<u32>,
 }
 
 /// The call to a race.
@@ -204,6 +213,13 @@ impl Call {
     /// What a player who never comes costs the rest.
     pub const LOBBY_WAIT: Duration = Duration::from_secs(4);
 
+    /// The same at every seat, to draw a track or a grid by. No player can pick or foresee it.
+    ///
+    /// It is the SHA-256 hash of the race's name, of which the league draws 64 bits once the choices are in.
+    pub fn seed(&self) -> [u8; 32] {
+        Sha256::digest(self.roster.race()).into()
+    }
+
     /// The default settings, with that wait and this input delay.
     pub fn config(&self) -> Config {
         let input_delay = self.input_delay.unwrap_or(Config::default().input_delay);
@@ -227,6 +243,9 @@ impl Sealed for Call {
 pub struct Entrant {
     pub name: String,
     pub address: String,
+    /// As in its entry. A modified game can send any text, so every text must stand for some choice.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub choice: String,
 }
 
 /// What has become of a race.

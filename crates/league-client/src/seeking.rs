@@ -32,6 +32,7 @@ pub struct Seeker {
     /// While the last step has failed.
     pause: Option<Pause>,
     has_rested: bool,
+    waiting: Option<u32>,
 }
 
 /// How that wait stands.
@@ -55,7 +56,13 @@ impl Seeker {
             timings: None,
             pause: None,
             has_rested: false,
+            waiting: None,
         }
+    }
+
+    /// How many were [waiting](crate::Wait::waiting), if the last step was told.
+    pub fn waiting(&self) -> Option<u32> {
+        self.waiting
     }
 
     /// Replaces the entry's `address`, from the next step on.
@@ -87,7 +94,7 @@ impl Seeker {
     /// Asks once, which takes a few seconds. After any failure, the next step begins with a pause.
     pub async fn step(&mut self) -> Result<Step, Error> {
         self.rest().await;
-        self.has_rested = false;
+        (self.has_rested, self.waiting) = (false, None);
         let answer = self.ask().await;
         self.pause = answer.is_err().then(|| self.pause.take().unwrap_or_default());
         match answer {
@@ -161,12 +168,12 @@ impl Seeker {
         self.take_bearings().await?;
         self.timings.get_or_insert(0);
         let Seeker { client, key, entry, .. } = self;
-        match client.queue(key, entry).await {
+        match client.queue_or_wait(key, entry).await {
             Err(error) if error.is("missed") => {
                 entry.life = fresh_life();
                 Ok(None)
             }
-            answer => answer,
+            answer => Ok(answer?.map_err(|wait| self.waiting = wait.waiting).ok()),
         }
     }
 }

@@ -19,7 +19,7 @@ mod status;
 mod stream;
 
 pub use crate::core::{Core, Event, Member, Options, Phase, Place, To};
-pub use cup::{Cup, Score};
+pub use cup::{Contender, Cup, Score, Standing};
 pub use error::Error;
 pub use invitation::{Contact, Invitation, from_code, to_code};
 pub use network::Network;

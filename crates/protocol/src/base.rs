@@ -6,6 +6,7 @@ pub mod divergence;
 pub mod fields;
 pub mod game;
 pub mod obstacle;
+pub mod racer;
 pub mod ranking;
 pub mod roster;
 pub mod seat;

@@ -270,7 +270,7 @@ impl Agent {
         let mut seeker = Seeker::new(&self.client, key, entry);
         let ice = &mut self.ice;
         let ask = async {
-            let (mut was_held_up, mut is_first) = (false, true);
+            let (mut was_held_up, mut is_first, mut length) = (false, true, None);
             loop {
                 let step = async {
                     if let Some(ice) = ice {
@@ -291,6 +291,9 @@ impl Agent {
                 };
                 if std::mem::replace(&mut was_held_up, holdup.is_some()) || was_held_up {
                     tell(holdup.map_or(Event::Waiting, Event::HeldUp));
+                }
+                if let Some(now) = seeker.waiting().filter(|&it| length.replace(it) != Some(it)) {
+                    tell(Event::QueueLength(now));
                 }
             }
         };

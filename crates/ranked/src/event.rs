@@ -16,6 +16,9 @@ pub enum Event {
     Greeted(Box<About>),
     /// The player is in the queue. It is told at first, and again after a holdup.
     Waiting,
+    /// So many wait for this mode and build, the player too. It is told after a few seconds in the queue, and at each change.
+    /// A game can then offer a race against bots.
+    QueueLength(u32),
     /// The member keeps trying, since this may pass.
     HeldUp(client::Error),
     /// The player has a [race](crate::Member::race). Start it at once: the rivals wait for a few seconds.
@@ -84,6 +87,8 @@ impl fmt::Display for Event {
             Event::Ready => "You may queue.",
             Event::Greeted(_) => "The league has answered.",
             Event::Waiting => "Waiting for rivals",
+            Event::QueueLength(1) => "Nobody else is in the queue.",
+            Event::QueueLength(count) => return write!(out, "{count} players are in the queue."),
             Event::HeldUp(error) => return write!(out, "Waiting, since {error}"),
             Event::Called => "You have a race.",
             Event::CalledOff => "The race is called off: too few of its players came",

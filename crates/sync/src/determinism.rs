@@ -100,14 +100,14 @@ struct Look {
     finished: Vec<Option<Frame>>,
     standings: Vec<Seat>,
     /// Asked for only once the race is over.
-    details: Option<Details>,
+    details: Option<(Details, Vec<crate::Racer>)>,
 }
 
 impl Look {
     fn at<G: Game>(game: &G, state: &G::State, seats: Seats) -> Look {
         let finished = seats.iter().map(|seat| game.finished_at(state, seat)).collect();
         let (ranking, standings) = (game.ranking(state), game.standings(state));
-        let details = ranking.is_some().then(|| game.details(state));
+        let details = ranking.is_some().then(|| (game.details(state), game.order(state)));
         let mut effects = (Vec::new(), Vec::new());
         game.save_effects(state, &mut effects.0);
         game.effects(state, &mut effects.1);

@@ -1,6 +1,6 @@
 //! A game with a witness, who writes down what the session asks of it.
 
-use skidline_sync::{Details, Ending, Event, Fields, Frame, Game, Input, Seat};
+use skidline_sync::{Details, Ending, Event, Fields, Frame, Game, Input, Racer, Seat};
 
 use crate::{Refresh, Tracer};
 
@@ -92,6 +92,10 @@ impl<G: Game> Game for Witness<G> {
 
     fn details(&self, state: &G::State) -> Details {
         self.game.details(state)
+    }
+
+    fn order(&self, state: &G::State) -> Vec<Racer> {
+        self.game.order(state)
     }
 
     fn standings(&self, state: &G::State) -> Vec<Seat> {

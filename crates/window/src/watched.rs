@@ -1,7 +1,7 @@
 //! The kart game with a spectator, who keeps what the session tells it for the screen.
 
 use skidline_kart::{Controls, Race, Skidline};
-use skidline_sync::{Details, Event, Frame, Game, Seat};
+use skidline_sync::{Details, Event, Frame, Game, Racer, Seat};
 
 /// The game to give a session that [`drive`](crate::drive) will run.
 pub struct Watched {
@@ -50,6 +50,10 @@ impl Game for Watched {
 
     fn details(&self, race: &Race) -> Details {
         self.game.details(race)
+    }
+
+    fn order(&self, race: &Race) -> Vec<Racer> {
+        self.game.order(race)
     }
 
     fn standings(&self, race: &Race) -> Vec<Seat> {

@@ -63,6 +63,10 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
             if let Outcome::Void { .. } = statement.outcome {
                 say!("standings: {}", standings(statement.standings.as_ref()));
             }
+            if !statement.order.is_empty() {
+                let placed = statement.placings().into_iter().map(|(it, at)| format!("{at}. {it}"));
+                say!("all racers: {}", Vec::from_iter(placed).join(", "));
+            }
             if !statement.teams.is_empty() {
                 say!("teams, in seat order: {}", list(&statement.teams));
             }

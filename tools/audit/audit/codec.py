@@ -164,7 +164,27 @@ CHECKPOINT = struct(
     standings=per_seat(option(SEAT)),
     charged=per_seat(U32),
 )
-TALLY = struct(charged=per_seat(U32), standings=option(FINISH), tied=SEATS, payload=vec(U8), last=option(CHECKPOINT))
+
+
+def with_tail(tally: dict) -> dict:
+    if tally.get("order"):
+        return tally | {"tail": {"order": tally}}
+    return tally | {"tail": {"last": tally} if tally["last"] else {"nothing": None}}
+
+
+def without_tail(tally: dict) -> dict:
+    kind, fields = variant(tally.pop("tail"))
+    if kind == "order" and not fields["order"]:
+        raise ValueError("an empty order")
+    return tally | (fields or {"last": None})
+
+
+TAIL = enum(nothing=None, last=struct(last=CHECKPOINT), order=struct(last=option(CHECKPOINT), order=vec(U8)))
+TALLY = mapped(
+    struct(charged=per_seat(U32), standings=option(FINISH), tied=SEATS, payload=vec(U8), tail=TAIL),
+    with_tail,
+    without_tail,
+)
 RULING = enum(
     start=struct(lives=per_seat(option(LIFE)), setup=HASH, teams=vec(U8)),
     admit=signed(JOIN_REQUEST),

@@ -161,6 +161,17 @@ class Log:
         for winner, loser in self.pairs:
             need(places[winner] < places[loser], f"seat {winner} is not ahead of one that it beat")
 
+    def need_sound_order(self) -> None:
+        """Guests and bots are placed among the seats, and a removed seat takes its guests with it."""
+        said = json.loads(self.statement())
+        order, ranking = said["order"], said["ranking"]
+        racers = {seat + 20 * guest for seat in ranking for guest in range(3)} | set(range(100, 148))
+        need(self.version > 6 and len(order) == len(racers & set(order)) <= 48, "the order has a racer that can't be")
+        need([racer for racer in order if racer < 20] == ranking, "the order goes against the ranking")
+        last = [seat for seat in said["removed"][::-1] if seat not in self.finishers]
+        back = [last.index(racer % 20) if racer < 100 and racer % 20 in last else -1 for racer in order]
+        need(back == sorted(back), "a removed seat, or its guest, is ahead of one that stayed")
+
     def statement(self):
         outcome, fields = codec.variant(self.outcome)
         removed = [seat for _, seat in sorted(self.removals, key=lambda removal: removal[0])]
@@ -173,6 +184,7 @@ class Log:
         more = {name: self.tally[name] for name in ("charged", "standings")}
         more |= {"places": [places[seat] for seat in sorted(places)], "teams": self.teams}
         more["payload"] = bytes(self.tally["payload"]).hex()
+        more["order"] = self.tally.get("order")
         facts |= {name: value for name, value in more.items() if value}
         facts["charged"] = (facts["charged"] + [0] * len(self.seats))[: len(self.seats)]
         return json.dumps(facts, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
@@ -191,10 +203,12 @@ def verify(result, roster):
         need(codec.seats(tally["tied"]) <= set(fields["ranking"][1:]), "a seat has drawn with nobody")
         need(len(tally["payload"]) <= 256, "the payload is too long")
         log.need_recorded_places()
+        if tally.get("order"):
+            log.need_sound_order()
         last = log.tally["last"]
         need(last and (last["frame"], last["state"]) == (fields["frame"], fields["hash"]), "it certifies another state")
     else:
-        need(not tally["tied"] and not tally["payload"], "a void has details")
+        need(not tally["tied"] and not tally["payload"] and not tally.get("order"), "a void has details")
         need(result.get("proof") and log.binding.convicts(result["proof"], fields["cheater"]), "no proof of cheating")
     log.need_quorum([int(seat) for seat in result["signatures"]])
     for seat, signature in result["signatures"].items():

@@ -16,6 +16,7 @@ fn a_void_statement_has_its_charges_and_its_standings() {
         places: Vec::new(),
         teams: Vec::new(),
         payload: Vec::new(),
+        order: Vec::new(),
     });
     assert_eq!((told.finished, told.cheater, told.frame, told.seats), (false, 1, 240, 2));
     assert_eq!((&told.ranking[..2], &told.charged[..3]), (&[1, 0][..], &[0, 15, 0][..]));

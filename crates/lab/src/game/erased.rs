@@ -2,7 +2,7 @@
 
 use std::any::Any;
 
-use skidline_sync::{Details, Frame, Game, Input, MAX_SEATS, Seat, Time};
+use skidline_sync::{Details, Frame, Game, Input, MAX_SEATS, Racer, Seat, Time};
 use skidline_sync::{InvalidReplay, PerSeat, RaceResult, Replay, Replayed, Roster};
 
 use super::{Playable, Spoilage};
@@ -154,6 +154,10 @@ impl<G: Playable> Game for Erased<G> {
 
     fn details(&self, state: &AnyState) -> Details {
         self.0.details(state.of::<G>())
+    }
+
+    fn order(&self, state: &AnyState) -> Vec<Racer> {
+        self.0.order(state.of::<G>())
     }
 
     fn standings(&self, state: &AnyState) -> Vec<Seat> {

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use skidline_sync::{Details, Event, Frame, Game, Hash, MAX_SEATS, Seat, Seats, Time};
+use skidline_sync::{Details, Event, Frame, Game, Hash, MAX_SEATS, Racer, Seat, Seats, Time};
 
 use super::Machine;
 use crate::game::{AnyGame, AnyState, Spoilage};
@@ -148,6 +148,10 @@ impl<M: Machine> Game for Recorder<M> {
 
     fn details(&self, state: &AnyState) -> Details {
         self.game.details(state)
+    }
+
+    fn order(&self, state: &AnyState) -> Vec<Racer> {
+        self.game.order(state)
     }
 
     fn standings(&self, state: &AnyState) -> Vec<Seat> {

@@ -101,8 +101,8 @@ async fn enter(
         entry.name = league.accounts.admit(&request.key, &entry).await?;
         match league.enter((request.key, request.signed_at), entry, from).await {
             (Answer::Called(call), home) => Ok((Ok(call), home)),
-            (Answer::Waiting { since }, home) => {
-                Ok((Err(Wait { waited_ms: unix_ms() - since }), home))
+            (Answer::Waiting { since, waiting }, home) => {
+                Ok((Err(Wait { waited_ms: unix_ms() - since, waiting }), home))
             }
             (Answer::BarredUntil(time), _) => {
                 Err(Refusal::Barred((time - unix_ms()).max(0) / 1000 + 1))

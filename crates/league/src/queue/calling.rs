@@ -79,6 +79,7 @@ fn match_up(league: &League) -> Vec<Group> {
     let (now, room, mut groups) = (unix_ms(), &league.leases.room, Vec::new());
     let mut waiting = room.look(now);
     league.metrics.waiting.set(waiting.len() as i64);
+    league.queue.census.take(&waiting, now);
     let mut modes = league.settings.modes();
     // So that a full batch keeps no mode out for long.
     fastrand::shuffle(&mut modes);
@@ -182,7 +183,11 @@ fn call(league: &League, mode: &Mode, group: &[&Ticket], now: i64) -> Result<(Ra
         "build": build,
         "protocol": protocol,
     });
-    let entrant = |it: &&Ticket| Entrant { name: it.name.clone(), address: it.address.clone() };
+    let entrant = |it: &&Ticket| Entrant {
+        name: it.name.clone(),
+        address: it.address.clone(),
+        choice: it.choice.clone(),
+    };
     let entrants = group.iter().map(entrant).collect();
     let (relays, delays) =
         (&league.settings.relays, Vec::from_iter(group.iter().map(|it| &it.delays)));

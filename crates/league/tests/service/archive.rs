@@ -17,7 +17,8 @@ fn called(field: &Field, days_ago: i64) -> Race {
     let (keys, id) = (keys(2), format!("{:011x}{}", unix_ms() - days_ago * DAY_MS, fresh_life()));
     let public = Vec::from_iter(keys.iter().map(|it| it.public()));
     let roster = Roster::new(id, &public, &[fresh_life(), fresh_life()]).unwrap();
-    let entrants = vec![Entrant { name: "Ann".into(), address: String::new() }; 2];
+    let entrants =
+        vec![Entrant { name: "Ann".into(), address: String::new(), choice: String::new() }; 2];
     let call = serde_json::json!({ "roster": roster, "seconds": 60, "entrants": entrants });
     let league = read_key(&field.settings.data.join("league.key")).unwrap();
     Race {

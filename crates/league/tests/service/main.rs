@@ -6,6 +6,7 @@
 mod abandoned;
 mod archive;
 mod cheating_teams;
+mod choices;
 mod counting;
 mod errands;
 mod field;

@@ -1,15 +1,19 @@
 //! All who are together have one cup, whoever was cut off, has restarted or lies.
 
-use skidline_party::{Call, Cup, Entry, Phase, Start, Ticket, Vouch};
+use skidline_party::{Call, Contender, Cup, Entry, Phase, Start, Ticket, Vouch};
 use skidline_protocol::wire::{
     Ballot, Certificate, Log, Ruling, SigningContext, Tally, Vote, statement_text,
 };
-use skidline_sync::{Config, Frame, Hash, Outcome, PerSeat, RaceResult, Seat};
+use skidline_sync::{Config, Frame, Hash, Outcome, PerSeat, RaceResult, Racer, Seat};
 
 use crate::world::{World, key};
 
 /// The result that these seats would sign if they finished in seat order.
 fn result_of(start: &Start, racers: &[u8]) -> RaceResult {
+    result_with(start, racers, Tally::default())
+}
+
+fn result_with(start: &Start, racers: &[u8], tally: Tally) -> RaceResult {
     let roster = start.roster();
     let key_of = |seat: Seat| {
         let mut keys = racers.iter().map(|&it| key(it));
@@ -20,7 +24,7 @@ fn result_of(start: &Start, racers: &[u8]) -> RaceResult {
     let (hash, ranking) = (Hash::default(), seats.iter().collect());
     for ruling in [
         Ruling::Start { lives, setup: hash, teams: Vec::new() },
-        Ruling::End(Outcome::Finished { frame: Frame(60), hash, ranking }, Tally::default()),
+        Ruling::End(Outcome::Finished { frame: Frame(60), hash, ranking }, tally),
     ] {
         let body = Vote { height: log.height(), round: 0, ballot: Ballot::Precommit(ruling) };
         let sign = |seat| (seat, context.sign(&key_of(seat), seat, body.clone()).signature);
@@ -34,6 +38,10 @@ fn result_of(start: &Start, racers: &[u8]) -> RaceResult {
 
 /// These race by themselves, and score it. One of them hosts.
 fn race(world: &mut World, racers: &[u8]) {
+    race_to(world, racers, |start| result_of(start, racers));
+}
+
+fn race_to(world: &mut World, racers: &[u8], result: impl Fn(&Start) -> RaceResult) {
     racers.iter().for_each(|&it| world.core(it).set_ready(true));
     world.pass(5.0);
     world.until("one of them hosts", 0, |world| {
@@ -44,7 +52,7 @@ fn race(world: &mut World, racers: &[u8]) {
     world.until("they race", 15, |world| {
         world.running().all(|(it, core)| !racers.contains(&it) || core.phase() == Phase::Racing)
     });
-    let result = result_of(world.core(host).last_start().unwrap(), racers);
+    let result = result(world.core(host).last_start().unwrap());
     racers.iter().for_each(|&it| world.core(it).score(&result).unwrap());
     world.end_race();
     world.pass(5.0);
@@ -86,6 +94,25 @@ fn fields(cup: &Cup) -> Vec<Vec<u8>> {
         cup.scores.iter().any(|it| it.key == key(number).public() && it.places[race].is_some())
     };
     (0..cup.raced.into()).map(|race| (0..40).filter(|&it| has_raced(race, it)).collect()).collect()
+}
+
+#[test]
+fn guests_and_bots_score_and_a_guest_stays_its_players_in_any_seat() {
+    let (mut world, host) = (World::of(3, 1), key(2).public());
+    for racers in [&[0, 1, 2][..], &[0, 2]] {
+        race_to(&mut world, racers, |start| {
+            let (seat, seats) = (start.roster().seat_of(&host).unwrap(), start.roster().seats());
+            let mut order = vec![Racer::Guest(seat, 1), Racer::Bot(4)];
+            order.extend(seats.iter().map(Racer::Seat));
+            result_with(start, racers, Tally { order, ..Tally::default() })
+        });
+    }
+    restart(&mut world, 1);
+    let cup = agreed(&mut world);
+    let table = Vec::from_iter(cup.table.iter().map(|it| (it.contender, it.points)));
+    assert_eq!(table[..2], [(Contender::Guest(host, 1), 5 + 4), (Contender::Bot(4), 4 + 3)]);
+    assert_eq!((table.len(), cup.scores.len()), (5, 3));
+    assert_eq!((cup.scores[0].points, &cup.scores[0].places[..]), (3 + 2, &[Some(3); 2][..]));
 }
 
 #[test]

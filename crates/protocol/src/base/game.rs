@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Details, Divergence, Fields, Frame, Hash, Obstacle, Seat, Seats, Time};
+use crate::{Details, Divergence, Fields, Frame, Hash, Obstacle, Racer, Seat, Seats, Time};
 
 /// What one player does in one frame: anything that fits 64 bits.
 ///
@@ -121,6 +121,13 @@ pub trait Game {
     /// It is asked of the starting state, for the teams, and then once there is a ranking.
     fn details(&self, _state: &Self::State) -> Details {
         Details::default()
+    }
+
+    /// Every racer, winner first, for a game in which guests or bots get a place too. Its seats must be in the order of the ranking.
+    ///
+    /// It is asked once there is a ranking, and must follow from `state` alone. See [`Statement::placings`](crate::Statement::placings).
+    fn order(&self, _state: &Self::State) -> Vec<Racer> {
+        Vec::new()
     }
 
     /// Every seat, leader first, as the race stands, or none at all. A void result records the last

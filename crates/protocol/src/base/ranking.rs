@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Seat, Seats};
+use crate::{MAX_RACERS, Racer, Seat, Seats};
 
 /// What a game adds to its ranking. A quorum signs it as part of the result.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ impl Details {
     }
 }
 
-/// A ranking, standings or details that no race can have: a bug in the game. A peer signs nothing of it.
+/// A ranking, standings, details or order that no race can have: a bug in the game. A peer signs nothing of it.
 ///
 /// The first three say which of the two it was, and the number of the seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,6 +73,18 @@ pub enum BadRanking {
     /// The [payload](Details::payload) has this many bytes.
     #[error("the game's payload has {0} bytes, and may have {max}", max = Details::MAX_PAYLOAD)]
     Payload(usize),
+    /// The [order](crate::Game::order) has this many racers.
+    #[error("the game's order has {0} racers, and may have {MAX_RACERS}")]
+    TooManyRacers(usize),
+    /// The order has a racer whose seat is not in the race, or whose number is out of range.
+    #[error("{0} is in the game's order, and this race can have no such racer")]
+    NoSuchRacer(Racer),
+    /// A racer is in the order twice.
+    #[error("{0} is repeated in the game's order")]
+    RepeatedRacer(Racer),
+    /// The seats of the order are not the ranking.
+    #[error("the game's order must have every seat, in the order of its ranking")]
+    OrderAgainstRanking,
 }
 
 impl BadRanking {

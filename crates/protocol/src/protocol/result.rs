@@ -1,6 +1,7 @@
 //! The result: a statement that a quorum signed, and all that is needed to check it from the roster.
 
 mod conflict;
+mod order;
 
 use std::collections::BTreeMap;
 
@@ -18,10 +19,12 @@ use crate::protocol::ruling::{Decision, Finisher};
 use crate::protocol::signing::SigningContext;
 use crate::protocol::version::{OtherProtocol, Reader, Unread, UnreadableVersion, old};
 use crate::{
-    BadRanking, Bytes, Change, Details, Frame, Hash, Life, PROTOCOL_VERSION, PerSeat, Roster, Seat,
-    Seats, Signature,
+    BadRanking, Bytes, Change, Details, Frame, Hash, Life, PROTOCOL_VERSION, PerSeat, Racer,
+    Roster, Seat, Seats, Signature,
 };
 pub use conflict::Conflict;
+#[doc(hidden)]
+pub use order::final_order;
 
 /// How a race ended.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,12 +72,14 @@ pub struct Statement {
     pub lives: Vec<Option<Life>>,
     /// For a void race, how it stood at its last fair checkpoint, if it had one.
     pub standings: Option<Standings>,
-    /// For each seat, its place from 1. Those who drew share one, as in 1, 1, 3. A void race has none.
+    /// For each seat, its place among the seats, from 1. Those who drew share one, as in 1, 1, 3. A void race has none.
     pub places: Vec<u8>,
     /// For each seat, its [team](Details::teams), if the game has teams.
     pub teams: Vec<u8>,
     /// The game's own [payload](Details::payload).
     pub payload: Vec<u8>,
+    /// Every racer, winner first, if the race has guests or bots. [`placings`](Statement::placings) has their places.
+    pub order: Vec<Racer>,
 }
 
 impl Statement {
@@ -101,6 +106,7 @@ impl Statement {
             places,
             teams,
             payload,
+            order: tally.order.clone(),
         })
     }
 
@@ -121,6 +127,9 @@ impl Statement {
         fields.extend(lists.iter().filter(|it| !it.1.is_empty()).map(|it| (it.0, json!(it.1))));
         if !self.payload.is_empty() {
             fields.insert("payload", json!(hex::encode(&self.payload)));
+        }
+        if !self.order.is_empty() {
+            fields.insert("order", json!(self.order));
         }
         match &self.outcome {
             Outcome::Finished { frame, hash, ranking } => fields.extend([
@@ -175,6 +184,17 @@ pub fn finisher(
     Some(Finisher { seat, ahead, open: no_later - ahead })
 }
 
+/// Whether the seat's player left before the line. A leaver that is needed races on, and gains nothing by that.
+fn has_given_up(
+    seat: Seat,
+    (log, roll): (&Log, &Roll),
+    finished_at: impl Fn(Seat) -> Option<Frame>,
+) -> bool {
+    let left = left_from(seat, roll, log.recorded());
+    let went = if log.protocol() <= 5 { roll.left(seat) } else { left };
+    went.is_some_and(|it| it <= roll.frame() && finished_at(seat).is_none_or(|at| Some(at) >= left))
+}
+
 /// The game's ranking with leavers and then removed seats last, the earliest removal lowest, unless they
 /// had already finished. Those draw with nobody. `roll` is that of the last frame.
 #[doc(hidden)]
@@ -184,16 +204,7 @@ pub fn final_ranking(
     finished_at: impl Fn(Seat) -> Option<Frame>,
 ) -> (Vec<Seat>, Details) {
     let lineup = log.lineup();
-    let unfinished =
-        |seat| finished_at(seat).is_none_or(|at| Some(at) >= left_from(seat, roll, log.recorded()));
-    // A leaver that is needed races on, and gains nothing by that.
-    let gave_up = |seat| {
-        let went = match log.protocol() {
-            ..=5 => roll.left(seat),
-            _ => left_from(seat, roll, log.recorded()),
-        };
-        went.is_some_and(|it| it <= roll.frame() && unfinished(seat))
-    };
+    let gave_up = |seat| has_given_up(seat, (log, roll), &finished_at);
     let last = lineup.last_places();
     let mut rest = Vec::from_iter(by_game.iter().copied().filter(|seat| !last.contains(seat)));
     rest.sort_by_key(|&seat| gave_up(seat));
@@ -226,6 +237,7 @@ pub(crate) fn keeps_recorded_places(log: &Log) -> bool {
     let (last, place) = (lineup.last_places(), |seat: Seat| places.get(seat.index()));
     let is_behind = |&seat| lineup.beaten_by(seat).iter().all(|by| place(by) < place(seat));
     ranking.ends_with(&last)
+        && order::ends_with(&tally.order, &last)
         && last.iter().all(|&seat| !tally.tied.contains(seat))
         && ranking.iter().all(is_behind)
 }
@@ -293,7 +305,7 @@ pub enum InvalidResult {
     /// The ranking goes against what the log has recorded of a removed seat.
     #[error("the ranking moves a removed seat from the place that the log gave it")]
     MovedSeat,
-    /// The draws, teams or payload are none that a race can have.
+    /// The draws, teams, payload or order are none that a race can have.
     #[error(transparent)]
     BadDetails(BadRanking),
     /// It names this seat as a cheater, by a void or by its proof, and has no good proof of that.
@@ -382,11 +394,15 @@ impl RaceResult {
                 BadRanking::check("ranking", ranking, roster.seats())
                     .or(Err(InvalidResult::BadRanking))?;
                 log.details().check(ranking).map_err(InvalidResult::BadDetails)?;
+                Racer::check(&statement.order, ranking).map_err(InvalidResult::BadDetails)?;
                 if !keeps_recorded_places(&log) {
                     return Err(InvalidResult::MovedSeat);
                 }
             }
             Outcome::Void { cheater } => {
+                if !statement.order.is_empty() {
+                    return Err(InvalidResult::BadDetails(BadRanking::OrderAgainstRanking));
+                }
                 log.details()
                     .check_teams(roster.seats().len())
                     .map_err(InvalidResult::BadDetails)?;

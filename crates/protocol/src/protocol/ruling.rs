@@ -2,15 +2,17 @@
 //!
 //! No ruling names a future frame, so no vote holds up the race.
 
+mod tally;
+
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::join_request::JoinRequest;
 use crate::protocol::mark::Terms;
 use crate::protocol::signing::Signed;
 use crate::{
-    Change, Details, Frame, Hash, Life, MAX_SEATS, Outcome, PerSeat, Seat, Seats, Standings, Why,
+    Change, Details, Frame, Hash, Life, MAX_RACERS, MAX_SEATS, Outcome, PerSeat, Seat, Seats, Why,
 };
+pub use tally::Tally;
 
 /// The number of rulings before the one in question. The start has height 0.
 pub type Height = u32;
@@ -59,6 +61,7 @@ impl Ruling {
         match self {
             Ruling::BareStrike { .. } => protocol <= 6,
             Ruling::Strike(_) => protocol > 6,
+            Ruling::End(_, tally) => protocol > 6 || tally.order.is_empty(),
             _ => true,
         }
     }
@@ -80,10 +83,11 @@ impl Ruling {
             Ruling::Record { decisions, finishers, .. } => {
                 decisions.len() > MOST_RECORDED || finishers.len() > MAX_SEATS
             }
-            Ruling::End(outcome, Tally { standings, payload, .. }) => {
+            Ruling::End(outcome, Tally { standings, payload, order, .. }) => {
                 matches!(outcome, Outcome::Finished { ranking, .. } if ranking.len() > MAX_SEATS)
                     || standings.as_ref().is_some_and(|it| it.ranking.len() > MAX_SEATS)
                     || payload.len() > Details::MAX_PAYLOAD
+                    || order.len() > MAX_RACERS
             }
             _ => false,
         }
@@ -139,20 +143,6 @@ pub struct Finisher {
     /// The rest that crossed it no later. The finish orders those: the game may split a dead heat or call it a
     /// draw, and a kart that crossed while its seat was out can still lose its place.
     pub open: Seats,
-}
-
-/// What a result records beside its outcome.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Tally {
-    /// The refreshes that each seat cost a quorum of the others.
-    pub charged: PerSeat<u32>,
-    /// For a void race, how it stood at its last certified checkpoint.
-    pub standings: Option<Standings>,
-    /// For a finished race, the game's [draws](Details::tied) and [payload](Details::payload).
-    pub tied: Seats,
-    pub payload: Vec<u8>,
-    /// For a finished race, its last checkpoint. So the ruling itself certifies a snapshot of that frame.
-    pub last: Option<Box<Checkpoint>>,
 }
 
 /// The votes needed among `members` seats.

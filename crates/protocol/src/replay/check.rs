@@ -7,7 +7,7 @@ use crate::protocol::FrameInputs;
 use crate::protocol::log::Log;
 use crate::protocol::mark::Deadlines;
 use crate::protocol::proof::Proof;
-use crate::protocol::result::{final_ranking, finisher};
+use crate::protocol::result::{final_order, final_ranking, finisher};
 use crate::protocol::roll::Roll;
 use crate::protocol::ruling::Decision;
 use crate::{Change, Frame, Game, Hash, Input, InvalidResult, Outcome, RaceResult, Roster};
@@ -219,6 +219,8 @@ pub fn confirm_end<G: Game>(
         Err(other("list of standings"))
     } else if by_game != *ranking || details.places(ranking) != *places {
         Err(other("ranking"))
+    } else if final_order((&game.order(state), ranking), record, finished_at) != statement.order {
+        Err(other("order of racers"))
     } else if details.teams != *teams {
         Err(other("list of teams"))
     } else if details.payload != *payload {

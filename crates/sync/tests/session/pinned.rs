@@ -48,6 +48,7 @@ fn rulings(request: Signed<JoinRequest>) -> Vec<Ruling> {
         decisions.map(|(change, why)| Decision { seat: seat(7), change, frame: Frame(8), why });
     let (frame, hash, ranking) = (Frame(9), Bytes([3; _]), vec![seat(1), seat(0)]);
     let tally = Tally {
+        order: Vec::new(),
         charged: PerSeat::usual(|_| 4),
         standings: Some(Standings { frame: Frame(5), hash: Bytes([6; _]), ranking: vec![seat(7)] }),
         tied: seat(3).into(),

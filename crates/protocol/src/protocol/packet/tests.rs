@@ -233,7 +233,7 @@ fn the_longest_of_each_part_can_be_sent_with_all_the_seats_of_the_wire() {
     for (ruling, more) in [
         (
             Ruling::End(Outcome::Finished { frame, hash, ranking }, tally),
-            Details::MAX_PAYLOAD + 14 * WIRE_SEATS,
+            Details::MAX_PAYLOAD + 2 + crate::MAX_RACERS + 14 * WIRE_SEATS,
         ),
         (Ruling::Record { frame, decisions, finishers: Vec::new() }, 7 * WIRE_SEATS),
     ] {

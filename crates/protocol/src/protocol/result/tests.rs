@@ -5,7 +5,7 @@ use crate::protocol::result::{final_ranking, finisher};
 use crate::protocol::roll::Roll;
 use crate::{BadRanking, Details, InvalidResult, RaceResult, Seats, Standings, Statement};
 
-fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult {
+pub(super) fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult {
     endorsed(&Field::after(rulings), proof, signers)
 }
 
@@ -21,11 +21,11 @@ fn endorsed(Field { log, context }: &Field, proof: Option<Proof>, signers: &str)
     }
 }
 
-fn rejection(result: &RaceResult) -> Option<InvalidResult> {
+pub(super) fn rejection(result: &RaceResult) -> Option<InvalidResult> {
     RaceResult::from_json(&result.to_json()).unwrap().verify(&roster("field")).err()
 }
 
-fn finished(ranking: &[usize]) -> Ruling {
+pub(super) fn finished(ranking: &[usize]) -> Ruling {
     let ranking = ranking.iter().copied().map(seat).collect();
     Ruling::End(
         Outcome::Finished { frame: Frame(9), hash: Hash::default(), ranking },
@@ -192,7 +192,14 @@ fn the_ruling_with_the_most_details_fits_a_packet() {
     let (charged, standings) = (PerSeat([u32::MAX; _]), [Some(seat(7)); _]);
     let start = crate::protocol::snapshot::Snapshot::start(vec![0; 1 << 21]).checkpoint;
     let last = crate::protocol::checkpoint::Checkpoint { charged, standings, ..start };
-    let tally = Tally { charged, standings: None, tied, payload, last: Some(last.into()) };
+    let tally = Tally {
+        charged,
+        standings: None,
+        tied,
+        payload,
+        last: Some(last.into()),
+        order: Vec::new(),
+    };
     let entry = Field::after(&[]).entry("01234567", Ruling::End(outcome, tally));
     assert!(Packet::default().push(&Part::Ruled(entry.into())));
 }

@@ -1,4 +1,5 @@
 use super::*;
+use crate::Standings;
 use crate::fixture::seat;
 
 #[test]

@@ -114,6 +114,7 @@ impl From<frozen::result::Statement> for Statement {
             places: it.places,
             teams: it.teams,
             payload: it.payload,
+            order: Vec::new(),
         }
     }
 }
