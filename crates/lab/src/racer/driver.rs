@@ -62,6 +62,7 @@ pub struct Driver<M: Machine> {
     clock: SeatClock,
     started: Time,
     display: Option<Display>,
+    draw_cost: Duration,
     pipe: Pipe<Debrief, Brief>,
     /// What has come, and waits for the game.
     feeds: Option<Feed>,
@@ -88,6 +89,7 @@ impl<M: Machine> Driver<M> {
             clock,
             started,
             display: Display::new(plan, seat, started),
+            draw_cost: plan.scenario.draw_cost(seat),
             pipe,
             feeds: None,
             waiting_for: Default::default(),
@@ -150,6 +152,9 @@ impl<M: Machine> Driver<M> {
             self.note_wait(began);
         }
         self.report(show, self.now() - resumed);
+        if !self.draw_cost.is_zero() {
+            self.simulation.game_mut().machine.burn(self.draw_cost);
+        }
     }
 
     /// With no display, when the simulation wants to run again, by the seat's clock.

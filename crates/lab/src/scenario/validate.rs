@@ -71,6 +71,7 @@ fn config(config: &ConfigSpec) -> Checked {
 
 fn game(game: &GameSpec) -> Checked {
     within("step_us", game.step_us.into(), STEP_US)?;
+    within("draw_us", game.draw_us.into(), STEP_US)?;
     within("state_bytes", game.state_bytes as f64, 0.0..=15.0 * 1024.0 * 1024.0)?;
     within("stick_bits", game.stick_bits.into(), 0.0..=32.0)?;
     display(game.display_hz)?;
@@ -120,6 +121,7 @@ fn seat(spec: &SeatSpec, earlier: &[SeatSpec], everyone: Seats) -> Checked {
     require("seat", earlier.iter().all(|other| other.seat != spec.seat), "has a table already")?;
     within("clock_ppm", spec.clock_ppm, -500_000.0..=500_000.0)?;
     within("step_us", spec.step_us.unwrap_or(0).into(), STEP_US)?;
+    within("draw_us", spec.draw_us.unwrap_or(0).into(), STEP_US)?;
     display(spec.display_hz.unwrap_or(0.0))?;
     within("loss", spec.loss, CHANCE)?;
     gap("outage_every_s", spec.outage_every_s)?;
