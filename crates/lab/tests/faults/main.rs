@@ -19,5 +19,6 @@ mod poor_lines;
 mod race;
 mod regressions;
 mod rejoining;
+mod screens;
 mod twelve;
 mod verify;
