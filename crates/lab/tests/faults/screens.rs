@@ -30,3 +30,13 @@ fn round_trips_of_600_ms_cost_lag_and_no_stall() {
     let [stall, lag] = [Figure::StallPercent, Figure::LagMedianFrames].map(|it| race.figure(it));
     assert!(stall < 0.55 && lag < 38.5, "a stall of {stall}%, at a lag of {lag}");
 }
+
+#[test]
+fn physics_and_drawing_of_12_ms_trap_no_screen_at_half_its_rate() {
+    for (step, draw) in [(12_000, 0), (6_000, 6_000)] {
+        let costs = [format!("game.step_us={step}"), format!("game.draw_us={draw}")];
+        let race = race("world", &["seconds=20", "game.display_hz=60", &costs[0], &costs[1]]);
+        let stall = race.figure(Figure::StallPercent);
+        assert!(stall < 1.5, "{costs:?}: a stall of {stall}%");
+    }
+}
