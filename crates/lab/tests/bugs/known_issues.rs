@@ -12,7 +12,6 @@ use crate::race::Reproducer;
 const LOSES_AN_INPUT: &str = "lost an input, though steady";
 const IS_PUT_OUT: &str = "was put out, though steady";
 const TAKES_A_DELAY: &str = "took a longer delay, though steady";
-const STAYS_OUT: &str = "after it could have raced again";
 const IS_NOT_REMOVED: &str = "yet not removed";
 
 /// How each of the races falls short on the first seed on which it does, unless one of them never does.
@@ -131,14 +130,9 @@ known! {
         "a-slow-repair-beside-a-liar-of-three" => NotFlagged(LOSES_AN_INPUT);
     physics_that_is_wrong_twice_running_stays_out_of_the_result, "known issue W24":
         "wrong-twice-at-the-finish" => Replays(0);
-    a_step_of_its_delay_or_clock_costs_a_steady_seat_no_input, "known issue R8":
-        "a-far-seat-gives-up-its-delay" => NotFlagged(LOSES_AN_INPUT),
-        "a-clock-step-beside-two-liars" => NotFlagged(LOSES_AN_INPUT);
     two_restarts_among_twelve_give_no_steady_seat_a_longer_delay, "known issue R10":
         "two-of-twelve-restart" => NotFlagged(TAKES_A_DELAY),
         "two-of-twelve-restart-at-the-start" => NotFlagged(TAKES_A_DELAY);
-    a_seat_among_twelve_on_one_megabit_is_soon_back_as_it_was, "known issue R10":
-        "a-clumpy-line-among-twelve" => NotFlagged(STAYS_OUT);
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
         "put-out-among-three" => NotFlagged(IS_PUT_OUT);
     a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":
