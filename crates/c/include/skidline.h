@@ -427,6 +427,8 @@ typedef struct {
   uint8_t max_extra_delay;
   // How sure of a frame this peer must be: one of the three `SKIDLINE_FINALITY` values.
   uint8_t finality;
+  // The most frames of the input delay that this peer's screen takes back, as far as frames come early. See docs/responsive.md.
+  uint8_t max_lead;
 } SkidlineConfig;
 
 // With skidline_league_seats, all that a league's race is made from. Every seat has the same, but for `seat` and `is_rejoin`.

@@ -46,6 +46,7 @@ namespace Skidline
         public uint UplinkKbit;
         public byte MaxExtraDelay;
         public Finality Finality;
+        public byte MaxLead;
     }
 
     public enum Finality : byte { Strict, Trusting, Eager }

@@ -40,3 +40,19 @@ fn physics_and_drawing_of_12_ms_trap_no_screen_at_half_its_rate() {
         assert!(stall < 1.5, "{costs:?}: a stall of {stall}%");
     }
 }
+
+#[test]
+fn a_screen_that_runs_ahead_has_less_lag_on_any_schedule_and_costs_no_input() {
+    for schedule in [
+        &["game.display_hz=60"][..],
+        &["game.display_hz=144"],
+        &["game.display_hz=60", "game.one_thread=true"],
+        &[],
+    ] {
+        let race = race("more/city", &[schedule, &["seconds=8", "config.max_lead=5"]].concat());
+        let [stall, lag] =
+            [Figure::StallPercent, Figure::LagMedianFrames].map(|it| race.figure(it));
+        assert!(stall < 1.0 && lag < 4.5, "{schedule:?}: a stall of {stall}%, at a lag of {lag}");
+        race.untouched(skidline_sync::Seats::USUAL);
+    }
+}

@@ -32,6 +32,12 @@ pub struct Config {
     pub max_extra_delay: u8,
     /// How sure of a frame this peer must be to show it and to settle it.
     pub finality: Finality,
+    /// The most frames of the input delay that this peer's screen takes back, by running ahead of the race clock as far as
+    /// frames come early. It always leaves one. Each peer may have its own, and no rollback gets deeper.
+    ///
+    /// Near players gain a frame or more of lag by 5. It is 0 by default since their screens then stall a little more, and their
+    /// lag varies with the network. Turn it on unless the game is tuned to one delay. See `journal/ahead-of-the-clock.md`.
+    pub max_lead: u8,
 }
 
 /// How sure of a frame a peer must be. Each may have its own, and risks only its own screen.
@@ -67,6 +73,7 @@ impl Default for Config {
             uplink_kbit: 0,
             max_extra_delay: Self::MOST_EXTRA_DELAY,
             finality: Finality::Strict,
+            max_lead: 0,
         }
     }
 }
@@ -92,6 +99,12 @@ impl Config {
     #[doc(hidden)]
     pub fn most_unsettled(&self) -> u8 {
         self.max_rollback.saturating_add(if self.finality == Finality::Eager { 30 } else { 0 })
+    }
+
+    /// The most frames that the screen is ahead of the race clock.
+    #[doc(hidden)]
+    pub fn lead(&self) -> i32 {
+        self.max_lead.min(self.input_delay.saturating_sub(1)).into()
     }
 
     /// The frames from signing an input to the last moment at which it stalls nobody.
