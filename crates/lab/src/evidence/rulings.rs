@@ -44,6 +44,16 @@ impl Rulings {
         counting - removed
     }
 
+    /// The seats that were back in `frame`, but whose removal is dated before that return, since no input of it counted.
+    pub fn back_in_vain(&self, frame: Frame) -> Seats {
+        self.removed().filter(|seat| {
+            let last = self.about(seat).filter(|it| it.kind != Change::Remove && it.frame <= frame);
+            last.last().is_some_and(|it| {
+                it.kind == Change::Readmit && self.removed_at(seat) <= Some(it.frame)
+            })
+        })
+    }
+
     /// In order of frame.
     pub fn absences(&self, seat: Seat) -> Vec<Absence> {
         let mut turns: Vec<_> = self.about(seat).map(|ruling| ruling.frame).collect();
