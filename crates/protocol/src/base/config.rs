@@ -35,7 +35,7 @@ pub struct Config {
     /// The most frames of the input delay that this peer's screen takes back, by running ahead of the race clock as far as
     /// frames come early. It always leaves one. Each peer may have its own, and no rollback gets deeper.
     ///
-    /// Near players gain a frame or more of lag by 5. It is 0 by default since their screens then stall a little more, and their
+    /// With 5, players in one city have over 3 frames less lag. It is 0 by default since screens then stall a little more, and their
     /// lag varies with the network. Turn it on unless the game is tuned to one delay. See `journal/ahead-of-the-clock.md`.
     pub max_lead: u8,
 }
