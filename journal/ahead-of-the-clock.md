@@ -1,7 +1,5 @@
 # The screen ahead of the clock
 
-**Its code is at `3a327e01`, and not in the tree.** It came with other changes to the core, and there was no time to put them through the whole gate together.
-
 Among near wired players a frame stands about three frames before it is due, and the screen waited for the clock all the same. A server gives those players a lag of 2.8 frames, and we gave 6.9.
 
 ## The design

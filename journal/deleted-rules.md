@@ -21,7 +21,7 @@ A new juror's going by the others' deadlines was not tried.
 
 Of the witness: forgetting the gap that put a seat out; less slack on jittery links; more time just after a return; a deadline of 0 for the rest of a gap; staying hurried
 after a gap; waiting for a cell that another holds; and waiting as long as two other jurors. Of the line: a delay for a rough line in debt, for debt on jittery links, and for clumps.
-With those ten off no row of `smooth` gained over 0.02 frames of lag. The largest change of median stall was on `home`, from 0.50 to 0.58%, and ten races can't tell that from chance.
+The delay for a rough line in debt has [come back](second-reading-of-version-7.md#the-three-regressions). With those ten off no row of `smooth` gained over 0.02 frames of lag. The largest change of median stall was on `home`, from 0.50 to 0.58%, and ten races can't tell that from chance.
 
 `Redundancy::Double` is gone, and a far link gets no second datagrams at all. They cured `edge` when the cushion was short ([redundancy.md](redundancy.md)). Today's cushion
 outlasts a lost datagram there: `edge` goes from 449 to 350 kbit/s and `world` from 440 to 413, with the same stall and lag within 0.04 frames.

@@ -1,7 +1,5 @@
 # A screen that follows a queue
 
-**Its code is at `3a327e01`, and not in the tree.** It came with other changes to the core, and there was no time to put them through the whole gate together.
-
 The cushion stopped at 208 ms. Behind a download, or a round trip of 400 ms, frames come later than that, so the screen skipped ahead and stalled again, up to 260 times in a race. Downloads were a third of the population's worst hundredth.
 
 ## One rule for both

@@ -82,12 +82,10 @@ Its seven other names, and two strangers' tests, were renamed or replaced by the
 | `a-cut-as-three-are-let-in` | no result | 25 of 30 | 0 of the first 30 |
 | `away-while-restarts-stop-the-finish` | a seat that was dead for 16 s of a standstill is not removed | no result in all 30 | **10 of 30**, and no result in the rest |
 
-So the first three are regressions, and are not mended. They were found by searching the new rules, which favours the release: it has races that only it fails.
+So the first three were regressions, and are [mended](#the-three-regressions). They were found by searching the new rules, which favours the release: it has races that only it fails.
 The last is [X8](bugs/X-no-fix.md), which the release has too. But in this race the release gave no answer, and version 7 can give a wrong one.
 
 ## The three regressions
-
-**The mends are at `3a327e01`, and not in the tree,** where these races still fail.
 
 | race | cause | mend | after |
 |---|---|---|---|
@@ -104,5 +102,5 @@ With these mends, `three-floods-at-the-finish` showed a false alarm of the check
 
 By reading alone. Neither can change a result.
 
-- `895341c5` has no test of its own. A seat that is back while its spell still counts as hopeless gives up several frames of delay in one beat, if it took them while out. Its first late cells can then be dropped.
+- `895341c5` has no test of its own. A seat that is back while its spell still counts as hopeless gives up several frames of delay in one beat, if it took them while out. Its jurors' deadlines follow that as soon as they see it, but the first late cell can still be dropped.
 - `93b559aa` does nothing new in a duel or among three. In a bare quorum of three of four, one liar that is late for half a second draws both honest clocks back, by up to 300 ms each time. It could stop that race anyway, but now it can also slow it and keep its inputs.

@@ -1,7 +1,5 @@
 # Games that take over half a refresh
 
-**Its code is at `3a327e01`, and not in the tree.** It came with other changes to the core, and there was no time to put them through the whole gate together.
-
 If two steps and the drawing don't fit one refresh, a game that has missed one owes two steps, which miss the next, for ever. One slip of the display is enough to begin it. The lab had no cost of drawing, and so saw it only from 8.4 ms of physics.
 
 ## The design

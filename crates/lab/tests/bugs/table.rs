@@ -404,7 +404,7 @@ pub const ROWS: &[Row] = &[
     row("R8", "put-out-at-the-start-among-withholders", &[]),
     row("R8", "accusers-and-a-lag-switch", &[]),
     row("R8", "thin-line-among-jitter", &[AtMost(OutPercent, 0.0)]).slow(8),
-    row("R8", "a-far-seat-gives-up-its-delay", &[]).slow(8),
+    row("R8", "a-far-seat-gives-up-its-delay", &[]).slow(60),
     row("R8", "a-clock-step-beside-two-liars", &[]),
     row("R6", "a-clumpy-line-among-twelve", &[]),
     row("R8", "three-one-poor-line", &[]),

@@ -57,3 +57,35 @@ fn a_stream_that_is_quick_again_is_signed_for_as_soon_as_the_rest() {
     stand.ages[seat(7)] = 1;
     assert_eq!(signed_at(&mut stand, 8, ""), [4; 8]);
 }
+
+#[test]
+fn a_deadline_follows_at_once_as_its_seat_gives_back_a_long_delay() {
+    let mut stand = continent(6);
+    (stand.ages[seat(7)], stand.extra_delays[seat(7)]) = (20, 16);
+    stand.pass(600, "");
+    for given_back in 1..=4 {
+        stand.extra_delays[seat(7)] = 16 - given_back;
+        stand.pass(1, "");
+        assert_eq!(stand.witness.lazy.1.deadlines.of(seat(7)), 5 + given_back);
+        stand.pass(9, "");
+    }
+}
+
+#[test]
+fn a_liar_whose_delay_keeps_changing_gets_three_new_marks_a_second() {
+    let ways: [fn(i32) -> i32; 5] =
+        [|it| it % 2, |it| it % 2 * 8, |it| it % 9, |it| 8 - it % 9, |it| it / 4 % 2 * 16];
+    for (way, declared) in ways.into_iter().enumerate() {
+        for age in [2, 4] {
+            let mut stand = continent(6);
+            let mut lie = |beat| {
+                let extra = declared(beat);
+                (stand.ages[seat(7)], stand.extra_delays[seat(7)]) = (age + extra, extra);
+                signed_at(&mut stand, 1, "")[0]
+            };
+            let deadlines = Vec::from_iter((0..900).map(&mut lie).skip(300));
+            let changes = deadlines.windows(2).filter(|it| it[0] != it[1]).count();
+            assert!(changes <= 31, "{changes} in 10 s, by way {way} at an age of {age}");
+        }
+    }
+}
