@@ -7,6 +7,7 @@ pub mod agreement;
 pub mod chain;
 pub mod checkpoint;
 mod cipher;
+pub mod extras;
 pub mod greeting;
 pub mod halts;
 pub mod holdings;

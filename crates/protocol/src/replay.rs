@@ -16,6 +16,7 @@ use serde_json::Value;
 use skidline_frozen::{self as frozen, Version};
 
 use crate::base::game::saved;
+use crate::protocol::extras;
 use crate::protocol::log::Log;
 use crate::protocol::proof::Proof;
 use crate::protocol::roll::Rules;
@@ -62,7 +63,7 @@ impl Conditions {
         // Whoever has every key can sign settings that no session takes.
         (120..=600).contains(&self.checkpoint_interval)
             && self.protocol == log.protocol()
-            && matches!(log.ruling(0), Some(Ruling::Start { setup, .. }) if *setup == self.hash())
+            && matches!(log.ruling(0), Some(Ruling::Start { setup, .. }) if extras::allowing(*setup, 0) == self.hash())
     }
 
     /// The game of these rules and its starting state, unless `make` gives none or another.
@@ -95,7 +96,9 @@ impl Conditions {
 
     /// The first thing that differs between the conditions with these hashes.
     pub fn difference(one: Hash, other: Hash) -> Option<Setting> {
-        Some(match (0..one.0.len()).find(|&at| one.0[at] != other.0[at])? {
+        let [ours, theirs] = [one, other].map(|it| extras::allowing(it, 0).0);
+        let at = (0..ours.len()).find(|&at| ours[at] != theirs[at]);
+        Some(match at.or((one != other).then_some(ours.len()))? {
             _ if other == Conditions::of_another_protocol() => Setting::Protocol,
             0 => Setting::InputDelay,
             1 => Setting::MaxRollback,

@@ -24,9 +24,10 @@ impl<G: Game> Session<G> {
         }
         let details = game.details(&state);
         details.check_teams(setup.roster.seats().len()).map_err(SetupError::Teams)?;
-        let buttons_and_teams = (game.buttons(), details.teams.clone());
-        let node = Node::new(setup, game.rules(), buttons_and_teams, saved(&game, &state), now)?;
-        let grid = Grid { seats: node.roster().seats(), teams: details.teams };
+        let extras = crate::protocol::extras::count(&game.order(&state));
+        let of_game = (game.buttons(), details.teams.clone(), extras);
+        let node = Node::new(setup, game.rules(), of_game, saved(&game, &state), now)?;
+        let grid = Grid { seats: node.roster().seats(), teams: details.teams, extras };
         let simulation = Simulation::new(game, state, grid, config);
         Ok(Session { node, simulation })
     }

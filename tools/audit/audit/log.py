@@ -167,6 +167,8 @@ class Log:
         order, ranking = said["order"], said["ranking"]
         racers = {seat + 20 * guest for seat in ranking for guest in range(3)} | set(range(100, 148))
         need(self.version > 6 and len(order) == len(racers & set(order)) <= 48, "the order has a racer that can't be")
+        extras = bytes.fromhex(self.rulings[0]["start"]["setup"])[3] >> 2
+        need(len(order) <= len(ranking) + extras, "the order has more guests and bots than the start")
         need([racer for racer in order if racer < 20] == ranking, "the order goes against the ranking")
         last = [seat for seat in said["removed"][::-1] if seat not in self.finishers]
         back = [last.index(racer % 20) if racer < 100 and racer % 20 in last else -1 for racer in order]

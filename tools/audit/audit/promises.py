@@ -399,6 +399,7 @@ def replays_prove_the_inputs(race):
         names = ("protocol", "input_delay", "max_rollback", "checkpoint_interval", "rejoin_window_ms", "rules", "state")
         conditions = [header["conditions"][name] for name in names]
         _, delay, rollback, interval, window, rules, _ = conditions
+        interval += bytes.fromhex(race.log.rulings[0]["start"]["setup"])[3] >> 2 << 10  # its guests and bots
         legible = bytes([delay, rollback]) + interval.to_bytes(2, "little") + window.to_bytes(8, "little")[:2]
         setup = legible + digest(rules.encode())[:4] + digest(codec.SETUP.write(conditions))[10:]
         if (header["start"], setup.hex()) != (race.log.binding.start.hex(), race.log.rulings[0]["start"]["setup"]):

@@ -1,6 +1,7 @@
 //! All who are together have one cup, whoever was cut off, has restarted or lies.
 
 use skidline_party::{Call, Contender, Cup, Entry, Phase, Start, Ticket, Vouch};
+use skidline_protocol::protocol::extras;
 use skidline_protocol::wire::{
     Ballot, Certificate, Log, Ruling, SigningContext, Tally, Vote, statement_text,
 };
@@ -23,7 +24,11 @@ fn result_with(start: &Start, racers: &[u8], tally: Tally) -> RaceResult {
     let (lives, seats) = (PerSeat::from_fn(|it| roster.first_life(it)), roster.seats());
     let (hash, ranking) = (Hash::default(), seats.iter().collect());
     for ruling in [
-        Ruling::Start { lives, setup: hash, teams: Vec::new() },
+        Ruling::Start {
+            lives,
+            setup: extras::allowing(hash, extras::count(&tally.order)),
+            teams: Vec::new(),
+        },
         Ruling::End(Outcome::Finished { frame: Frame(60), hash, ranking }, tally),
     ] {
         let body = Vote { height: log.height(), round: 0, ballot: Ballot::Precommit(ruling) };

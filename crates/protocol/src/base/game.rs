@@ -125,7 +125,8 @@ pub trait Game {
 
     /// Every racer, winner first, for a game in which guests or bots get a place too. Its seats must be in the order of the ranking.
     ///
-    /// It is asked once there is a ranking, and must follow from `state` alone. See [`Statement::placings`](crate::Statement::placings).
+    /// It must follow from `state` alone. It is asked of the starting state, which must have all of them, and then once there is a ranking.
+    /// See [`Statement::placings`](crate::Statement::placings).
     fn order(&self, _state: &Self::State) -> Vec<Racer> {
         Vec::new()
     }

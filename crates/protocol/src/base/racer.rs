@@ -51,9 +51,9 @@ impl Racer {
         }
     }
 
-    /// Finds the first mistake in the `order` of a race with this `ranking`. An empty one has none.
+    /// Finds the first mistake in the `order` of a race with this `ranking`, which began with so many guests and bots. An empty one has none.
     #[doc(hidden)]
-    pub fn check(order: &[Racer], ranking: &[Seat]) -> Result<(), BadRanking> {
+    pub fn check(order: &[Racer], ranking: &[Seat], extras: u8) -> Result<(), BadRanking> {
         if order.len() > MAX_RACERS {
             return Err(BadRanking::TooManyRacers(order.len()));
         }
@@ -65,10 +65,12 @@ impl Racer {
             }
         }
         let seats = order.iter().filter_map(|it| it.as_seat());
-        if order.is_empty() || seats.eq(ranking.iter().copied()) {
-            Ok(())
-        } else {
+        if !order.is_empty() && !seats.eq(ranking.iter().copied()) {
             Err(BadRanking::OrderAgainstRanking)
+        } else if order.len() > ranking.len() + usize::from(extras) {
+            Err(BadRanking::NewRacers)
+        } else {
+            Ok(())
         }
     }
 }

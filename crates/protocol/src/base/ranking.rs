@@ -85,6 +85,9 @@ pub enum BadRanking {
     /// The seats of the order are not the ranking.
     #[error("the game's order must have every seat, in the order of its ranking")]
     OrderAgainstRanking,
+    /// The order has more guests and bots at the finish than in the starting state.
+    #[error("the game's order has more guests and bots at the finish than in its starting state")]
+    NewRacers,
 }
 
 impl BadRanking {

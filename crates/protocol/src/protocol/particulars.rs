@@ -2,6 +2,7 @@
 
 use skidline_frozen as frozen;
 
+use super::extras;
 use super::lineup::Lineup;
 use super::log::Entry;
 use super::ruling::Ruling;
@@ -39,6 +40,7 @@ impl Particulars {
             match ruling {
                 Ruling::Start { setup, teams, .. } => {
                     it.teams.clone_from(teams);
+                    let setup = extras::allowing(*setup, 0);
                     it.interval =
                         u16::from_le_bytes([setup.0[2], setup.0[3]]).clamp(120, 600).into();
                 }

@@ -394,7 +394,7 @@ impl RaceResult {
                 BadRanking::check("ranking", ranking, roster.seats())
                     .or(Err(InvalidResult::BadRanking))?;
                 log.details().check(ranking).map_err(InvalidResult::BadDetails)?;
-                Racer::check(&statement.order, ranking).map_err(InvalidResult::BadDetails)?;
+                order::check(&statement.order, ranking, &log).map_err(InvalidResult::BadDetails)?;
                 if !keeps_recorded_places(&log) {
                     return Err(InvalidResult::MovedSeat);
                 }

@@ -1,9 +1,11 @@
 //! The order of a race that has guests or bots. It follows from the game's and from the ranking, and changes neither.
 
 use super::{Outcome, Statement, has_given_up};
+use crate::protocol::extras;
 use crate::protocol::log::Log;
 use crate::protocol::roll::Roll;
-use crate::{Frame, Racer, Seat};
+use crate::protocol::ruling::Ruling;
+use crate::{BadRanking, Frame, Racer, Seat};
 
 /// The game's order with its seats as in the final `ranking`. Those that lost their place take their guests with them.
 ///
@@ -24,6 +26,15 @@ pub fn final_order(
     let seats = order.iter_mut().filter(|it| it.as_seat().is_some());
     seats.zip(ranking).for_each(|(slot, &seat)| *slot = Racer::Seat(seat));
     order
+}
+
+/// Finds the first mistake in the `order` of a finish with this `ranking` and `log`.
+pub fn check(order: &[Racer], ranking: &[Seat], log: &Log) -> Result<(), BadRanking> {
+    let allowed = match log.ruling(0) {
+        Some(&Ruling::Start { setup, .. }) => extras::allowed_by(setup),
+        _ => 0,
+    };
+    Racer::check(order, ranking, allowed)
 }
 
 /// Whether `order` ends with the `last` seats, each with its guests.

@@ -5,11 +5,15 @@ use crate::protocol::result::{final_ranking, finisher};
 use crate::protocol::roll::Roll;
 use crate::{BadRanking, Details, InvalidResult, RaceResult, Seats, Standings, Statement};
 
-pub(super) fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult {
+fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult {
     endorsed(&Field::after(rulings), proof, signers)
 }
 
-fn endorsed(Field { log, context }: &Field, proof: Option<Proof>, signers: &str) -> RaceResult {
+pub(super) fn endorsed(
+    Field { log, context }: &Field,
+    proof: Option<Proof>,
+    signers: &str,
+) -> RaceResult {
     let statement = Statement::of(log, context.roster()).map_or(String::new(), |it| it.text());
     let signatures = seats(signers).iter().map(|by| (by, key(by).sign(statement.as_bytes())));
     RaceResult {

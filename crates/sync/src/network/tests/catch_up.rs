@@ -76,7 +76,8 @@ fn a_delay_is_taken_for_the_route_only_if_it_does_not_drain() {
 fn only_a_state_of_over_64_mib_is_refused() {
     let refusal = |bytes| {
         let setup = crate::Setup::new(roster("big"), key(seat(0)), life(seat(0)));
-        let node = crate::Node::new(setup, String::new(), (0, Vec::new()), vec![0; bytes], at(0));
+        let node =
+            crate::Node::new(setup, String::new(), (0, Vec::new(), 0), vec![0; bytes], at(0));
         node.err().map(|it| it == crate::SetupError::StateTooBig(bytes))
     };
     assert_eq!([64 << 20, (64 << 20) + 1].map(refusal), [None, Some(true)]);

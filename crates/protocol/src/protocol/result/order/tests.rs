@@ -1,12 +1,21 @@
-use super::super::tests::{finished, rejection, result};
+use super::super::tests::{endorsed, finished, rejection};
 use super::final_order;
 use crate::fixture::*;
+use crate::protocol::extras;
 use crate::protocol::result::final_ranking;
 use crate::protocol::roll::Roll;
 use crate::protocol::signing::encode;
 use crate::{BadRanking, Details, InvalidResult, RaceResult, Racer, Seats};
 
 const RANKING: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
+
+/// Of a race that began with four guests and bots.
+fn result(rulings: &[Ruling]) -> RaceResult {
+    let mut field = Field::lobby();
+    field.rule(start("01234567", extras::allowing(Hash::default(), 4)));
+    rulings.iter().for_each(|it| _ = field.rule(it.clone()));
+    endorsed(&field, None, "01234")
+}
 
 fn racers(codes: &[u8]) -> Vec<Racer> {
     codes.iter().map(|&it| it.try_into().unwrap()).collect()
@@ -30,7 +39,7 @@ fn each_racer_has_one_number() {
 
 #[test]
 fn an_order_is_proved_and_cannot_be_changed() {
-    let result = result(&[end(&[100, 0, 21, 1, 2, 3, 40, 4, 5, 6, 7, 101], "14")], None, "01234");
+    let result = result(&[end(&[100, 0, 21, 1, 2, 3, 40, 4, 5, 6, 7, 101], "14")]);
     let proved = result.verify(&roster("field")).unwrap();
     let places = Vec::from_iter(proved.placings().iter().map(|it| it.1));
     assert_eq!(places, [1, 2, 2, 2, 5, 6, 6, 6, 9, 10, 11, 12]);
@@ -41,7 +50,7 @@ fn an_order_is_proved_and_cannot_be_changed() {
 
 #[test]
 fn with_only_seats_the_placings_are_the_ranking_and_nothing_more_is_signed() {
-    let result = result(&[end(&[], "1")], None, "01234");
+    let result = result(&[end(&[], "1")]);
     let placings = result.verify(&roster("field")).unwrap().placings();
     assert_eq!(placings[..3], Vec::from_iter(racers(&[0, 1, 2]).into_iter().zip([1, 1, 3])));
     assert!(!result.to_json().contains("order"));
@@ -68,14 +77,15 @@ fn an_order_that_no_race_can_have_does_not_pass_though_a_quorum_signed_it() {
         (&[0, 1, 2, 3, 4, 5, 6, 100], BadRanking::OrderAgainstRanking),
         (&[0, 1, 2, 3, 4, 5, 6, 7, 28], BadRanking::NoSuchRacer(Racer::Guest(seat(8), 1))),
         (&[100, 0, 1, 2, 3, 4, 5, 6, 7, 100], BadRanking::RepeatedRacer(Racer::Bot(0))),
+        (&[0, 1, 2, 3, 4, 5, 6, 7, 20, 100, 101, 102, 103], BadRanking::NewRacers),
     ] {
-        let why = rejection(&result(&[end(order, "")], None, "01234"));
+        let why = rejection(&result(&[end(order, "")]));
         assert_eq!(why, Some(InvalidResult::BadDetails(mistake)));
     }
     for racer in [Racer::Guest(seat(0), 0), Racer::Guest(seat(0), 3), Racer::Bot(200)] {
-        assert_eq!(Racer::check(&[racer], &[seat(0)]), Err(BadRanking::NoSuchRacer(racer)));
+        assert_eq!(Racer::check(&[racer], &[seat(0)], 9), Err(BadRanking::NoSuchRacer(racer)));
     }
-    assert_eq!(Racer::check(&[Racer::Bot(0); 49], &[]), Err(BadRanking::TooManyRacers(49)));
+    assert_eq!(Racer::check(&[Racer::Bot(0); 49], &[], 49), Err(BadRanking::TooManyRacers(49)));
 }
 
 #[test]
@@ -91,8 +101,25 @@ fn a_removed_seat_takes_its_guests_behind_every_bot() {
 
 #[test]
 fn the_last_quorum_cannot_move_a_removed_seat_or_its_guest_up() {
-    let why = |order: &[u8]| rejection(&result(&[remove(7, 50), end(order, "")], None, "01234"));
+    let why = |order: &[u8]| rejection(&result(&[remove(7, 50), end(order, "")]));
     assert_eq!(why(&[0, 1, 2, 3, 4, 5, 6, 100, 27, 7]), None);
     assert_eq!(why(&[0, 1, 2, 3, 4, 5, 6, 27, 100, 7]), Some(InvalidResult::MovedSeat));
     assert_eq!(why(&[0, 1, 2, 3, 4, 5, 6, 7, 100]), Some(InvalidResult::MovedSeat));
+}
+
+#[test]
+fn the_number_of_extras_is_told_apart_from_every_setting() {
+    use crate::replay::Conditions;
+    use crate::{Config, Setting};
+    let config = Config { checkpoint_interval: 300, ..Config::default() };
+    let [ours, other] =
+        ["", "other"].map(|it| Conditions::new(&config, it.into(), Hash::default()));
+    let full = extras::allowing(ours.hash(), 47);
+    assert_eq!([ours.hash(), full].map(extras::allowed_by), [0, 47]);
+    let differences = [ours.hash(), other.hash(), full].map(|it| Conditions::difference(full, it));
+    assert_eq!(differences, [Some(Setting::StartingState), Some(Setting::Rules), None]);
+    let mut field = Field::lobby();
+    field.rule(start("01234567", full));
+    let interval = crate::Particulars::of(field.log.entries(), &[], Seats::USUAL).interval;
+    assert_eq!((ours.began(&field.log), interval), (true, 300));
 }
