@@ -1,7 +1,5 @@
 # A window that has closed stays closed
 
-**Its code is at `3a327e01`, and not in the tree.**
-
 ## The problem
 
 In `away-while-restarts-stop-the-finish`, seats 5 and 6 are dead for 16 s while new processes hold the race up. Version 6 gave no result in 30 races of 30. Version 7 finished 10 of them, and removed neither seat.
@@ -16,7 +14,7 @@ A voter that has missed a seat for its window goes on saying so until the roll h
 
 | when the race goes on, the seat | what removes it |
 |---|---|
-| is out, or still active, with frames to come | The marks. The roll now times out an active seat too, and does not count it among those who might hear it. |
+| is out, or still active, with frames to come | The marks. The roll now times out an active seat too, on a quorum's marks. |
 | is awaited at the finish | It is overdue as before, and its countersignature is not taken in. |
 | drove in the last frame | A record from the frame after the last. It keeps its place if it had crossed the line, as it would in a running race. |
 
@@ -31,12 +29,14 @@ Voters can differ on a seat that is back just as its window closes. Each gives w
 | Let the log remove it in the standstill | That would end [R22](bugs/R22-new-process-may-not-halt.md) after 10 s too. But a seat that is only cut off may have settled frames on the words of the dead, and they would be undone. Not built. |
 | Leave a seat that drove in the last frame alone | Its place is right either way if it has crossed the line. But P15 says that it is removed, and one that has not crossed must be last. |
 | Date the last case by the certificate | It removed a seat that had seen the finish (`paused-just-after-the-finish`). It now goes by the voter's own last frame, and spares a seat that voted on it and then went. |
+| Time out an active seat by as few marks as a suspended one (`4351253b`) | One liar of five could not keep it. But three liars of five, or four of seven, could remove every honest racer in one frame. The mutant `fewer_time_out_a_racer` is that rule. |
 
-The model found that one liar of five could keep an active seat, since that seat's own mark counted as one that hears it.
+So it takes a quorum. The price is that liars who deny one can keep a seat that went and came back within one standstill, as in version 6. It has missed no frame.
 
 ## What it costs
 
-`replay` can't confirm the removal of a seat that drove in the last frame, since no input shows it. It accepts one, as it does a forfeit or a strike ([X11](bugs/X-no-fix.md)).
+`replay` can't confirm the removal of a seat that drove in the last frame, since no input shows it. It accepts only a time-out, and names the seat as unconfirmed if that costs a place.
+To ask for marks would prove no more, since the quorum that signs the record could sign those.
 
 Two released tests demanded the hole. In `resigned-and-recovered` a seat that is paused for 31 s had to get the result. It must now be removed, and `resigned-and-recovered-in-time` has the old demand for a pause within the window.
 A test of the roll had `expired` remove no active seat, which it now demands of version 6 alone.

@@ -83,7 +83,7 @@ Its seven other names, and two strangers' tests, were renamed or replaced by the
 | `away-while-restarts-stop-the-finish` | a seat that was dead for 16 s of a standstill is not removed | no result in all 30 | **10 of 30**, and no result in the rest |
 
 So the first three were regressions, and are [mended](#the-three-regressions). They were found by searching the new rules, which favours the release: it has races that only it fails.
-The last is [X8](bugs/X-no-fix.md), which the release has too. But in this race the release gave no answer, and version 7 can give a wrong one.
+The last is [X8](bugs/X-no-fix.md), which the release has too. But in this race the release gave no answer, and version 7 could give a wrong one. That is [mended](closed-windows.md).
 
 ## The three regressions
 

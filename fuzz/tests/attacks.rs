@@ -79,7 +79,9 @@ fn a_seat_whose_marks_stand_for_another_state_is_removed_by_the_third_checkpoint
     let mut liar = Liar::new(&table);
     liar.take_over(&mut table);
     let cell = Cell { value: 0, mark: Mark { state: Bytes([9; _]), ..Mark::default() } };
-    for _ in 0..8 {
+    // It stays heard, or it would be timed out first.
+    for nth in 1..=8 {
+        table.run_to(Frame(50 * nth - 10));
         let sequel = Part::Inputs(liar.continuation(&table, cell, 50));
         liar.tell_everyone(&mut table, &sequel);
     }

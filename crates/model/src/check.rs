@@ -38,7 +38,7 @@ pub use timed::{Field, agree, decide, declare, impose, race};
 pub use turn::{turn, wavering};
 pub use vote::Vote;
 pub use walk::walk;
-pub use window::time_out;
+pub use window::{stand_still, time_out};
 
 /// Threads for one check. Tests run several checks at once.
 const THREADS: usize = 4;

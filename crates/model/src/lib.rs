@@ -11,7 +11,7 @@
 //! The rest have clocks, and a [`check::Field`] with any minority of liars. [`check::agree`] and
 //! [`check::decide`] sample one ruling, and [`check::race`] a stretch of a race.
 //! [`check::impose`] and [`check::declare`] sample what liars can do with the extra delay, and
-//! [`check::time_out`] what they can do with the window of a seat that is out.
+//! [`check::time_out`] what they can do with the window of a seat that is out. [`check::stand_still`] samples a window that runs while no frame does.
 //! [`check::finish`] samples whether such a seat keeps its place at the end.
 
 pub mod check;

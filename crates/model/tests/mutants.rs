@@ -31,8 +31,8 @@ mod code {
 
 use check::{
     Case, Claim, Design, Field, Findings, Vote, agree, decide, declare, duel, fairness, finish,
-    impose, late_holder, plots, race, release, replace, search, silence, time_out, turn, walk,
-    wavering,
+    impose, late_holder, plots, race, release, replace, search, silence, stand_still, time_out,
+    turn, walk, wavering,
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -184,6 +184,10 @@ mutants! {
     a_majority_must_miss_it breaks OnlyTheAbsentTimeOut in |_| time_out(8, 0..5000);
     a_minority_may_miss_it breaks OnlyTheAbsentTimeOut in |_| time_out(8, 0..5000);
     leavers_outvote_the_rest breaks OnlyTheAbsentTimeOut in |_| time_out(5, 0..5000);
+    a_return_opens_the_window breaks OnlyTheAbsentTimeOut in |_| stand_still(8, 0..500);
+    a_racer_is_never_timed_out breaks OnlyTheAbsentTimeOut in |_| stand_still(8, 0..500);
+    fewer_time_out_a_racer breaks OnlyTheAbsentTimeOut in |_| stand_still(5, 0..500);
+    a_window_is_closed_for_good breaks OnlyTheAbsentTimeOut in |_| stand_still(8, 0..500);
 
     a_hung_game_countersigns breaks APlaceIsSignedFor in an_end_of(3);
     a_quitter_countersigns breaks APlaceIsSignedFor in an_end_of(3);

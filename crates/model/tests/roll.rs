@@ -2,7 +2,7 @@
 
 use skidline_model::check::Sight::*;
 use skidline_model::check::{
-    Case, duel, fairness, finish, fork, leave, search, time_out, turn, walk, wavering,
+    Case, duel, fairness, finish, fork, leave, search, stand_still, time_out, turn, walk, wavering,
 };
 
 #[test]
@@ -81,6 +81,11 @@ fn a_duel_stops_near_its_standings_and_only_for_a_liar() {
 #[test]
 fn liars_neither_keep_a_seat_that_has_gone_nor_time_out_one_that_stays() {
     (3..=12).for_each(|seats| time_out(seats, 0..500).assert_sound(&[Removal]));
+}
+
+#[test]
+fn a_window_that_closes_in_a_standstill_stays_closed() {
+    (3..=12).for_each(|seats| stand_still(seats, 0..100).assert_sound(&[Removal]));
 }
 
 #[test]

@@ -92,10 +92,10 @@ pub fn replay<G: Playable>(
             if race.statement.standings.as_ref().is_some_and(|it| it.frame > race.last) {
                 warn!("its standings and charges are of a later frame, and are not confirmed");
             }
-            for seat in race.unconfirmed_removals {
-                warn!("the removal of seat {seat} is a quorum's word, and is not confirmed");
-            }
         }
+    }
+    for seat in race.unconfirmed_removals {
+        warn!("the removal of seat {seat} is a quorum's word, and is not confirmed");
     }
     then(Confirmed { race, result, roster })?;
     Ok(ExitCode::SUCCESS)

@@ -169,12 +169,17 @@ def the_heard_are_kept(race):
 
 
 def is_a_forfeit(race: Record, frame: int, recorded: list[dict[str, object]]) -> bool:
-    """Whether those are removals for want of a countersignature. With no finish, a certificate shows the last frame."""
+    """Whether those are removals for want of a countersignature, or of racers whose windows closed in a standstill.
+
+    With no finish, a certificate shows the last frame.
+    """
     last = race.statement.get("frame", max((e["frame"] for _, e in race.honest_events("checkpoint")), default=None))
     if frame - 1 != last or last not in race.roll.frames:
         return False
     awaited = race.awaited if race.finished else race.roll.frames[last].forfeits
-    due = [{"seat": seat, "change": "remove", "frame": max(0, at), "why": "timed_out"} for seat, at in awaited.items()]
+    at_the_end = race.roll.frames[last]
+    gone = awaited | dict.fromkeys(at_the_end.marks.keys() - at_the_end.forfeits.keys(), frame)
+    due = [{"seat": seat, "change": "remove", "frame": max(0, at), "why": "timed_out"} for seat, at in gone.items()]
     return all(decision in due for decision in recorded)
 
 

@@ -211,7 +211,11 @@ class Roll:
             elif len(deaf | blank) < enough:
                 place.unheard = 0
             against = {by for by, mark in marks.items() if mark["expired"] >> seat & 1}
-            if place.term is None and (len(against & deaf) >= enough or place.unheard > WINDOW_WITH_TRANSIT):
+            if place.term is None:
+                has_expired = len(against & deaf) >= enough or place.unheard > WINDOW_WITH_TRANSIT
+            else:
+                has_expired = len(against & deaf) >= quorum and self.log.version > 6
+            if has_expired:
                 self.remove(seat, frame, "timed_out")
             elif place.term is None and len(against - deaf) >= quorum:
                 self.remove(seat, frame, "divergent")

@@ -101,9 +101,11 @@ fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Fou
             2 * us(scenario.queue(seat)) + 4 * Us::from(missed) * us(scenario.step_cost(seat));
         let allowed = if is_promised { usual } else { usual + slow };
         // One that was lost in a standstill is too late to come back, though nobody may remove it.
+        // Its window runs from when it went, though a standstill may have kept that frame from the screens.
+        let went = out.start.min(time.signed.time_of(gap.start));
         let is_owed = |due: &Frame| {
             removals::lost_in_a_standstill(race, seat).is_none_or(|at| time.shown.at(at) > *due)
-                && !was_timed_out(race, seat, out.start..time.shown.time_of(*due), &gap)
+                && !was_timed_out(race, seat, went..time.shown.time_of(*due), &gap)
         };
         if let Some(due) = has_waited(allowed).filter(is_owed) {
             let seconds = allowed as f64 / 1e6;

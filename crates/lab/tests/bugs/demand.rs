@@ -23,6 +23,8 @@ pub enum Demand {
     Keeps(&'static [usize]),
     /// There is a result, and it removes this seat.
     Removes(usize),
+    /// Any result removes these.
+    KeepsNone(&'static [usize]),
     /// Some game is told of a ruling on this seat.
     RuledOn(usize),
     /// No finish ranks this seat above another.
@@ -95,6 +97,10 @@ impl Demand {
             Demand::NobodyRemoved => wrongly_removed(honest),
             Demand::Keeps(kept) => wrongly_removed(seats(kept)),
             Demand::Removes(it) => (!removed.contains(seat(it))).then(|| "not removed".into()),
+            Demand::KeepsNone(gone) => {
+                let kept = seats(gone) - removed;
+                (!results.is_empty() && !kept.is_empty()).then(|| format!("{kept:?} are kept"))
+            }
             Demand::RuledOn(it) => {
                 let mut entries = honest.iter().flat_map(|seat| race.entries(seat));
                 let is_on_it =

@@ -70,7 +70,8 @@ known! {
     half_of_the_seats_may_restart_at_once, "known issue X3":
         "duellist-restarts" => ResultFor(&[0]),
         "two-of-four-restart" => ResultFor(&[0]),
-        "four-restart-at-once" => ResultFor(&[1]);
+        "four-restart-at-once" => ResultFor(&[1]),
+        "away-while-restarts-stop-the-finish" => Removes(6);
     a_far_network_has_no_more_lag_than_a_near_one, "known issue X4":
         "three-far-one-restarts" => AtMost(LagMedianFrames, 6.5);
     liars_and_slow_links_undo_no_settled_frame, "known issue X5":
@@ -86,7 +87,6 @@ known! {
     games_are_told_of_rulings_while_one_that_gave_up_is_missing, "known issue X7":
         "return-behind-a-lost-seat" => RuledOn(1);
     a_window_runs_while_the_race_stands_still, "known issue X8":
-        "away-while-restarts-stop-the-finish" => Removes(6),
         "window-stops-in-a-standstill" => Removes(7);
     a_player_who_quits_in_a_freeze_at_the_line_is_last, "known issue X12":
         "quit-in-a-freeze" => Last(0);

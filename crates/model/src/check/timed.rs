@@ -13,7 +13,7 @@ use skidline_sync::{Seat, Seats, Time};
 
 use super::sample::{Run, chance, one, pick, sample, some};
 use super::{Claim, Findings, Sight, code, peer, stream};
-pub use delay::{declare, impose};
+pub use delay::{declare, impose, seen};
 pub use height::{agree, decide};
 pub use race::race;
 

@@ -47,8 +47,8 @@ pub struct Mark {
     pub blamed: Seats,
     /// The seats that it has not heard lately.
     pub unheard: Seats,
-    /// The suspended seats that it would remove. One that is `unheard` it has missed for a whole window, by its
-    /// own clock. Any other has voted for a wrong state at two checkpoints running.
+    /// The seats that it would remove. One that is `unheard` it has missed for a whole window, by its
+    /// own clock. Any other is suspended, and has voted for a wrong state at two checkpoints running.
     pub expired: Seats,
     /// The streams of suspended seats that are reaching it in time.
     pub ready: Terms,

@@ -55,7 +55,8 @@ pub struct Replayed<G> {
     /// The first frame for which the files have two inputs of one seat. If the race was finished all the same,
     /// the second came to light too late, and the one that counted is played.
     pub fork: Option<(Frame, Seat)>,
-    /// The seats that a void race has removed on a quorum's word alone: the inputs up to `last` don't lead to that.
+    /// The seats that were removed on a quorum's word alone: the inputs up to `last` don't lead to that.
+    /// In a finished race, those are put last for a window that closed while it stood still, just before its end.
     pub unconfirmed_removals: Seats,
     pub(super) seats: usize,
     /// From frame 0.
@@ -113,7 +114,12 @@ impl<G: Game> Replayed<G> {
         race.run(&mut state);
         confirm_end(&race.game, (race.last, &state), &race.statement, (&log, &roll))?;
         match (&race.statement.outcome, race.statement.standings.clone()) {
-            (Outcome::Finished { .. }, _) => confirm_records(&log, &roll, &decisions)?,
+            (Outcome::Finished { .. }, _) => {
+                confirm_records(&log, &roll, &decisions)?;
+                let removed = Seats::from_iter(log.lineup().last_places());
+                race.unconfirmed_removals = (removed & roll.members() & roll.played())
+                    .filter(|seat| roll.forfeits_from(seat).is_none());
+            }
             (_, Some(standings)) if standings.frame <= race.last => {
                 let roll = play(&merged, Some(standings.frame))?.roll;
                 // The files may have only the other side of the fork, or of a verdict on those frames.
@@ -197,8 +203,9 @@ pub fn confirm_end<G: Game>(
     let Statement { places, teams, payload, .. } = statement;
     // The ranking goes by the log's removals, so those must follow from the marks too.
     let ((log, roll), lineup) = (record, record.0.lineup());
+    let is_late = |gone| Some(gone) == after_the_last(log, roll);
     let was_gone = |&(gone, seat): &(Frame, Seat)| {
-        (!roll.played().contains(seat) || roll.forfeits_from(seat).is_some())
+        (!roll.played().contains(seat) || roll.forfeits_from(seat).is_some() || is_late(gone))
             && roll.last_counted(seat).0 < gone
     };
     let kept = lineup.members() - roll.members() - roll.played();
@@ -207,7 +214,8 @@ pub fn confirm_end<G: Game>(
         let crossed =
             PerSeat::from_fn(|it| ranking.contains(&it).then(|| finished_at(it)).flatten());
         let place = finisher(&crossed, (seat, gone), roll, &Vec::from_iter(log.recorded()));
-        lineup.finisher(seat) == place && (place.is_none() || !roll.members().contains(seat))
+        lineup.finisher(seat) == place
+            && (place.is_none() || !roll.members().contains(seat) || is_late(gone))
     };
     if Hash::of(&saved(game, state)) != *hash {
         Err(other("state"))
@@ -236,12 +244,18 @@ fn has_charges(statement: &Statement, roll: &Roll) -> bool {
     roll.charged().0.starts_with(&statement.charged)
 }
 
+/// The frame from which a seat that raced in the last is gone, if its window closed in a standstill. No input shows that.
+fn after_the_last(log: &Log, last: &Roll) -> Option<Frame> {
+    (log.protocol() >= 7).then(|| last.frame() + 1)
+}
+
 /// Checks that the log has recorded only what the roll `made`. The frames of removals order the last places.
 fn confirm_records(log: &Log, roll: &Roll, made: &[Decision]) -> Result<(), InvalidReplay> {
     // No input shows whether a seat that was out at the last frame has countersigned it.
     let is_forfeit = |it: &Decision| {
-        let since = roll.forfeits_from(it.seat);
-        since.is_some_and(|since| *it == Decision::new(it.seat, Change::Remove, since, it.why))
+        let since = roll.forfeits_from(it.seat).or(after_the_last(log, roll));
+        let why = if log.protocol() >= 7 { Why::TimedOut } else { it.why };
+        since.is_some_and(|since| *it == Decision::new(it.seat, Change::Remove, since, why))
     };
     let mut recorded = (1..log.height()).flat_map(|height| log.decisions(height));
     match recorded.find(|it| !made.contains(it) && !is_forfeit(it)) {

@@ -1,6 +1,7 @@
 //! When this peer countersigns, and what it knows of the [`Absentees`] at the finish.
 
 use super::{Facts, giving_up, player};
+use crate::base::time::FRAME;
 use crate::finish::absentees::Absentees;
 use crate::protocol::checkpoint::{Checkpoint, Countersign};
 use crate::{PerSeat, Seats};
@@ -42,5 +43,21 @@ pub fn absentees<'a>(facts: &Facts<'a>) -> Option<Absentees<'a>> {
         excused: absent.filter(|seat| giving_up::is_excused(facts, seat)),
         wait: facts.finish.wait(),
         missed_for: PerSeat::from_fn(|seat| facts.attendance.witness().missed_for(seat)),
+    })
+}
+
+/// The members that drove in the last frame, but whose windows had closed before its game came to that. The race has
+/// stood still for so long, and has no frame left in which the roll could time them out.
+pub fn overstayed(facts: &Facts) -> Seats {
+    let last = facts.history().at(facts.simulation.settled());
+    let Some((last, since)) = last.zip(facts.finish.over_since()) else { return Seats::NONE };
+    let over_for = (facts.now - since).div_duration_f32(FRAME) as i32;
+    let missed_for = |seat| facts.attendance.witness().missed_for(seat) - over_for;
+    // One that voted on that frame before it went had seen the race out.
+    let through = facts.checkpoints.voters_at(last.frame()) - facts.network.connected();
+    ((last.played() & facts.lineup().members()) - through).filter(|seat| {
+        facts.history().rules().outlasts_window(missed_for(seat))
+            && last.forfeits_from(seat).is_none()
+            && !giving_up::is_excused(facts, seat)
     })
 }

@@ -206,10 +206,25 @@ fn fewer_than_a_quorum_time_a_seat_out_only_if_they_are_over_a_minority_and_the_
 
 #[test]
 fn a_suspended_seat_is_removed_at_once_when_a_quorum_says_that_its_window_has_passed() {
-    let expired = |mark: &mut Mark| (mark.expired, mark.unheard) = (seats("67"), seats("67"));
+    let expired = |mark: &mut Mark| (mark.expired, mark.unheard) = (seats("7"), seats("7"));
     let mut race = Race::of("0123456");
     assert_eq!(race.say("0123", expired).run(99).decided(), []);
     assert_eq!(race.say("4", expired).run(1).decided(), [(7, 0, Why::TimedOut)]);
+}
+
+/// Its window has closed in a standstill.
+#[test]
+fn so_is_one_that_races_but_not_by_version_6() {
+    let removed = |protocol| {
+        let expired = |mark: &mut Mark| (mark.expired, mark.unheard) = (seats("7"), seats("7"));
+        let mut race = Race::of("01234567");
+        assert_eq!(race.say("0123", expired).run(99).decided(), []);
+        race.say("4", expired);
+        let cells = PerSeat::from_fn(|it| race.roll.term(it).map(|_| race.cells[it]));
+        race.roll.step(&cells, Rules { protocol, ..RULES }, &mut race.decisions);
+        Vec::from_iter(race.decided().iter().map(|it| (it.0, it.2)))
+    };
+    assert_eq!([7, 6].map(removed), [vec![(7, Why::TimedOut)], vec![]]);
 }
 
 #[test]

@@ -108,6 +108,21 @@ fn a_seat_that_comes_back_is_given_the_time_that_it_lost_but_no_more_than_a_wind
 }
 
 #[test]
+fn a_seat_that_is_back_after_its_window_countersigns_in_vain() {
+    let finishes = |missed| {
+        let mut rig = finish_without("7");
+        while rig.node.attendance.witness().missed_for(seat(7)) < missed {
+            rig.listen(1, "123456");
+        }
+        rig.listen(2, "1234567");
+        let (frame, state) = (Frame(FINISH), rig.own(FINISH).state);
+        rig.takes(Message::Countersign(rig.field.sign(7, Countersign { frame, state })));
+        (rig.finishes(), rig.accepts(forfeit("7")))
+    };
+    assert_eq!([MISSED - 1, MISSED].map(finishes), [(true, false), (false, true)]);
+}
+
+#[test]
 fn no_window_runs_without_a_quorum() {
     assert!(!finish_without("7").listen(2 * UNSIGNED, "123").accepts(forfeit("7")));
 }
