@@ -96,6 +96,21 @@ With no fault, 20 races of eight at 70 ms waited 420 ms for the result at the me
 
 The seven new rows of W46, R271 and R1005 also ran twice each as real processes, on `1f6a20dc`. The seat that was gone was removed in each, and the one that was back in time with a big state was not. [The checker](join/checker-and-tables.md#a-checker-that-sees-a-wrong-place) now flags a wrong place.
 
+## A death just before the line
+
+In race 546 of the population's seed 9300611, seat 3 of four died at frame 3554. Its kart coasted over the line at 3577, on dropped inputs, and it was suspended from 3584. It won, here and in version 6, and never countersigned.
+The wrong assumption was **that a seat is driven until it is put out.** It is so only until its last input that counts, which can be 30 frames sooner. `Roll::undriven_since` now says that, and all that decides a place already went by it.
+So such a seat is awaited, and is no finisher if the roll times it out before the end. So is one that is never put out, since the race ends within those 30 frames.
+
+| option | outcome |
+|---|---|
+| Await only a seat that has crossed the line on dropped inputs | Not built. A game with no line would still be won by a dead leader. |
+| Date `idle_since` from the first drop | Not built. Removals would be dated before frames in which the kart still played, and a leaver's place would move too. |
+| **Go by the last input that counted, and date removals as before** | Built. No field is new. |
+
+A race in which every input of the last frame counts waits for nothing. A live seat whose last input is dropped, and which had not crossed the line, answers the certificate, which takes a round trip.
+A player who quits within half a second of the line, just as its inputs are dropped, has still left only from the first mark that counts.
+
 ## What it costs
 
 - A message for each checkpoint from a seat that is out. A race in which all drive the last frame sends none, and waits for nothing.
@@ -105,5 +120,5 @@ The seven new rows of W46, R271 and R1005 also ran twice each as real processes,
 
 ## What it does not mend
 
-A liar who is needed for the quorum can still deny the result, and a friend with the key can still sign. A seat that dies in the last 30 frames was never out. A signature that comes after the window, but before the removal is ruled, keeps the place.
+A liar who is needed for the quorum can still deny the result, and a friend with the key can still sign. A signature that comes after the window, but before the removal is ruled, keeps the place.
 [R842](bugs/R842-a-hang-and-a-restart.md) and [W253](bugs/W253-a-hung-duellist-takes-a-word.md) are as they were. A kart that crosses the line on its own signed inputs in a freeze ([X12](bugs/X-no-fix.md)) is no bug by this rule.

@@ -16,9 +16,3 @@ Any other test that kills three seats of eight to get a strike may now pass with
 
 The table of bugs on more than its first seed, but for a few rows. `smooth` on more than 12 races a row, where the bystanders' stall of `drawn, wireless` was 0.42%, for 0.32 before and a limit of 0.36 on 100 races. The long model checks, the adversary, and the 6,000 endings.
 [D1086](bugs/D1086-a-crash-leaves-no-rulings.md) has a mend at `fe961430`, which compiles, and whose tests have never run.
-
-## A seat that dies just before the line
-
-In [race 546 of the population's seed 9300611](data/left-to-try/a-death-just-before-the-line.toml), seat 3 of four dies at frame 3554. Its kart coasts over the line at 3577, on dropped inputs, and it is suspended from 3584. It wins, and never countersigns.
-The rules allow that, since it crossed before its `idle_since`, and version 6 ranks it first too. But the checker goes by its last input that counted, and flags the race. So one of the two is wrong.
-[A place counts only if its player has signed for it](countersigning.md), and nobody signed for those 23 frames. The mend to try is to await any seat that crossed after its last counted input.

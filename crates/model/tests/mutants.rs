@@ -193,6 +193,7 @@ mutants! {
     a_quitter_countersigns breaks APlaceIsSignedFor in an_end_of(3);
     any_countersignature_will_do breaks APlaceIsSignedFor in an_end_of(4);
     a_coasting_kart_has_crossed breaks APlaceIsSignedFor in an_end_of(8);
+    a_dropped_input_drives breaks APlaceIsSignedFor in an_end_of(4);
     a_no_show_has_driven breaks APlaceIsSignedFor in an_end_of(3);
     a_return_keeps_a_place breaks APlaceIsSignedFor in an_end_of(3);
     a_leave_dates_from_its_mark breaks APlaceIsSignedFor in an_end_of(4);

@@ -214,7 +214,7 @@ class Record:
         """The seats that must countersign the last frame, each with the frame from which it is otherwise removed."""
         last = self.roll.frames.get(self.statement["frame"]) if self.finished else None
         forfeits = last.forfeits.items() if last else []
-        return {seat: max(0, since) for seat, since in forfeits if self.crossed[seat] >= last.idle_since[seat]}
+        return {seat: max(0, since) for seat, since in forfeits if self.crossed[seat] >= last.undriven_since[seat]}
 
     @cached_property
     def rulings(self):

@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import count
+from math import inf
 from typing import NamedTuple
 
 from . import codec
@@ -24,7 +25,7 @@ class Frame(NamedTuple):
     charged: list
     sitting_out: set
     racing_on: set  # after the step, and before any ruling about this frame
-    idle_since: list  # the frame since which each seat has been out, or back with no input of its player's
+    undriven_since: list  # the frame since which no input of each seat's player has counted
     forfeits: dict  # from when each seat is removed if this frame is the last, and it does not countersign
 
 
@@ -153,18 +154,23 @@ class Roll:
         self.readmit_the_ready(frame, marks)
         inputs = [counted[seat][0] if seat in counted else None for seat in range(len(self.places))]
         charged, sitting_out = list(self.budgets.charged), self.budgets.sitting_out(frame)
-        idle_since = [place.idle_since for place in self.places]
+        undriven = [self.undriven_since(place) for place in self.places]
         forfeits = {
-            seat: since for seat in self.members if (since := self.forfeits_from(seat, frame, played)) is not None
+            seat: since for seat in self.members | played if (since := self.forfeits_from(seat, frame, played)) is not None
         }
-        self.frames[frame] = Frame(inputs, self.digest, marks, charged, sitting_out, self.active, idle_since, forfeits)
+        self.frames[frame] = Frame(inputs, self.digest, marks, charged, sitting_out, self.active, undriven, forfeits)
 
     def forfeits_from(self, seat: int, frame: int, played: set[int]) -> int | None:
         place = self.places[seat]
         if seat not in played:
             return place.since if place.term is None else place.idle_since
-        is_undriven = place.left is None and place.idle_since is not None and place.idle_since <= frame
-        return place.idle_since if is_undriven else None
+        if place.left is not None or self.undriven_since(place) > frame:
+            return None
+        return frame + 1 if place.idle_since is None else place.idle_since
+
+    def undriven_since(self, place: Place) -> float:
+        uncounted = place.counted + 1 if self.log.version > 6 else inf
+        return uncounted if place.idle_since is None else min(uncounted, place.idle_since)
 
     def count(self, frame, played, counted):
         news = [

@@ -49,8 +49,8 @@ pub fn finish(seats: usize, only: Option<Claim>, seeds: Range<u64>) -> Findings 
         let mut players =
             PerSeat::from_fn(|it| (all - racing).contains(it).then(|| Player::draw(&mut rng)));
         let run_in = RunIn::draw(&mut rng, (all, racing, liars), &players);
-        for (player, idle_from) in players.0.iter_mut().zip(run_in.idle_from.0) {
-            player.take_if(|_| idle_from.is_none());
+        for seat in all {
+            players[seat].take_if(|_| run_in.undriven_from(seat).is_none());
         }
         run.tell(|| format!("{racing:?} race, of which {liars:?} lie; {players:?}; {run_in:?}"));
         run.note(Sight::Readmission, !run_in.returned.is_empty());
@@ -164,7 +164,7 @@ impl End {
         let misdated = one(rng, named).filter(|_| chance(rng, 20));
         let remove = |seat| {
             let since =
-                self.run_in.idle_from[seat].unwrap_or(LAST) + i32::from(misdated == Some(seat));
+                self.run_in.idle_from[seat].unwrap_or(LAST + 1) + i32::from(misdated == Some(seat));
             Decision::new(seat, Change::Remove, since, Why::TimedOut)
         };
         Ruling::Record {
@@ -182,8 +182,8 @@ impl End {
             let is_owed = self.run_in.owes_a_signature(seat) && self.members.contains(seat);
             self.run.require(Claim::OnlyTheAbsentForfeit, is_owed && !is_spared);
             let dates = self.run_in.put_out[seat].iter().map(|&it| it.max(Frame(0)));
-            self.run
-                .require(Claim::OnlyTheAbsentForfeit, dates.collect::<Vec<_>>().contains(&frame));
+            let mut dates = dates.chain(self.run_in.idle_from[seat].is_none().then_some(LAST + 1));
+            self.run.require(Claim::OnlyTheAbsentForfeit, dates.any(|it| it == frame));
             self.members.remove(seat);
         }
         self.run.note(Sight::Removal, true);

@@ -36,7 +36,7 @@ pub fn ample_window(facts: &Facts) -> Duration {
 }
 
 /// Whether its reports say so. That times out a suspended seat, from the frame of its suspension. So one that has
-/// crossed the line since then, and before its player left, comes back first, or it would lose its place.
+/// crossed the line since its last input counted, and before its player left, comes back first, or it would lose its place.
 /// One that was out at the finish, and saw it before its player left, never says so.
 pub fn reports_leaving(facts: &Facts) -> bool {
     let crossed =
@@ -45,7 +45,8 @@ pub fn reports_leaving(facts: &Facts) -> bool {
     let has_place_to_lose = matches!(roll.state(facts.me),
         SeatState::Suspended { since } if crossed >= Some(since))
         || roll.left(facts.me).is_none()
-            && roll.idle_since(facts.me).is_some_and(|it| crossed >= Some(it))
+            && (roll.undriven_since(facts.me).or(roll.idle_since(facts.me)))
+                .is_some_and(|it| crossed >= Some(it))
         || facts.finish.sat_out_the_finish()
         || has_just_outstayed_the_finish(facts);
     facts.finish.leaving_since().is_some() && (!has_place_to_lose || has_game_hung(facts))

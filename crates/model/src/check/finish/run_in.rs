@@ -20,6 +20,8 @@ pub struct RunIn {
     pub put_out: PerSeat<Vec<Frame>>,
     /// The first of those since which its player has not driven.
     pub idle_from: PerSeat<Option<Frame>>,
+    /// The first of the inputs that were dropped after its last that counted.
+    dropped_from: PerSeat<Option<Frame>>,
     pub returned: Seats,
     /// Those that raced in the last frame, and had signed that their players had left.
     pub left: Seats,
@@ -37,7 +39,8 @@ fn terms(seats: Seats) -> Terms {
 }
 
 impl RunIn {
-    /// Each of `players` misses the start or is struck. The honest vouch for one that is there, liars for any, and the log may resume all.
+    /// Each of `players` misses the start or is struck, and may fall silent before that, even if the race ends first.
+    /// The honest vouch for one that is there, liars for any, and the log may resume all.
     pub fn draw(
         rng: &mut Rng,
         (all, racing, liars): (Seats, Seats, Seats),
@@ -50,7 +53,11 @@ impl RunIn {
         let (away, is) =
             (all - racing, |seat: Seat, fate| players[seat].is_some_and(|it| it.fate == fate));
         let no_shows = away.filter(|_| chance(rng, 20));
-        let struck_at = PerSeat::from_fn(|_| Frame(rng.i32(0..LAST.0 - 6)));
+        let struck_at = PerSeat::from_fn(|_| match chance(rng, 20) {
+            true => LAST,
+            false => Frame(rng.i32(0..LAST.0 - 6)),
+        });
+        let silent_after = PerSeat::from_fn(|it| struck_at[it] - pick(rng, &[0, 0, 1, 10]));
         let vouched_at =
             PerSeat::from_fn(|_| if rng.bool() { near_the_end(rng) } else { Frame::NEVER });
         let resumed_at = (away.is_empty() || chance(rng, 30)).then(|| near_the_end(rng));
@@ -64,6 +71,7 @@ impl RunIn {
                 Vec::from_iter(no_shows.contains(it).then_some(FIRST_FRAME))
             }),
             idle_from: PerSeat::from_fn(|it| no_shows.contains(it).then_some(FIRST_FRAME)),
+            dropped_from: PerSeat::default(),
             returned: Seats::NONE,
             left: Seats::NONE,
         };
@@ -84,6 +92,8 @@ impl RunIn {
                 let is_gone = is_back
                     && !is_there.contains(seat)
                     && (no_shows.contains(seat) || frame >= struck_at[seat]);
+                let is_gone =
+                    is_gone || away.contains(seat) && !is_back && frame >= silent_after[seat];
                 let cell = Cell { value: 0, mark: Mark { ready, stance, ..Mark::default() } };
                 (it.last.active().contains(seat) && !is_gone).then_some(cell)
             };
@@ -102,7 +112,11 @@ impl RunIn {
     }
 
     fn step(&mut self, cells: &PerSeat<Option<Cell>>) {
+        for seat in self.last.active() - cells.present() {
+            self.dropped_from[seat].get_or_insert(self.last.frame() + 1);
+        }
         for seat in cells.present() {
+            self.dropped_from[seat] = None;
             match cells[seat].is_some_and(|it| it.mark.stance == Stance::Racing) {
                 true => self.idle_from[seat] = None,
                 false => self.left.insert(seat),
@@ -122,10 +136,15 @@ impl RunIn {
         self.returned = self.returned | (self.last.active() - active_before);
     }
 
+    /// The first frame of those up to the last that its player had no hand in.
+    pub fn undriven_from(&self, seat: Seat) -> Option<Frame> {
+        self.idle_from[seat].into_iter().chain(self.dropped_from[seat]).min()
+    }
+
     /// Whether nothing that the seat's player has signed says that it was there at the line, or that it was not.
     pub fn owes_a_signature(&self, seat: Seat) -> bool {
         let has_crossed = |since| self.crossed[seat].is_some_and(|at| at < since);
-        self.idle_from[seat].is_some_and(|since| !has_crossed(since))
+        self.undriven_from(seat).is_some_and(|since| !has_crossed(since))
             && !self.left.contains(seat)
             && self.last.members().contains(seat)
     }

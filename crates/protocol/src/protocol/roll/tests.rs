@@ -508,6 +508,19 @@ fn a_seat_that_is_back_is_driven_only_from_an_input_of_its_player() {
 }
 
 #[test]
+fn a_seat_whose_inputs_are_dropped_is_undriven_from_the_first_though_it_forfeits_only_from_when_it_is_out()
+ {
+    let said = |race: &Race| (race.roll.undriven_since(seat(7)), race.roll.forfeits_from(seat(7)));
+    let mut race = Race::full();
+    let first = race.run(5).roll.frame() + 1;
+    assert_eq!(said(race.drop("7", 10)), (Some(first), Some(first + 10)));
+    assert_eq!(said(race.run(1)), (None, None));
+    let mut dead = Race::full();
+    dead.run(5).drop("7", MOST_DROPS).run(5);
+    assert_eq!(said(&dead), (Some(first), Some(first + MOST_DROPS)));
+}
+
+#[test]
 fn up_to_version_6_a_return_needs_no_input_and_no_juror_is_left_out_or_outvoted() {
     let said = |protocol| {
         let roll = Roll::new(Seats::USUAL, seats("0123456")).under(Rules { protocol, ..RULES });
