@@ -28,6 +28,19 @@ The queue of `more/download` is 1.2% of its race, so that is one stall. In 70 ra
 
 In 800 races of seed 1, with the juries and the thin lines too, everyone's stall at p99 went from 4.61 to 2.99%, for a goal of 2.8. On seed 9300611 it went from 6.27 to 4.91.
 
+By themselves, the screen's changes (`bdc34aaf`, against `34e85cc2`) take that figure on seed 1 from 4.61 to 2.91%. So all of that gain is theirs, and the goal is still missed. Everyone's lag goes from 7.645 to 7.653, and each loses 8.16 inputs as before.
+
+## As processes
+
+`skidline race`, one race of 20 s on each of the seeds 6300411 to 6300413, on 32 idle cores, before and after by turns. Each cell is the worst seat's stall in per cent in each race, and its median lag. Every promise held.
+
+| | `more/download`, its owner | `more/satellite` at 400 ms | at 600 ms | `world` at 60 Hz, with [12 ms of physics](slow-games.md) |
+|---|---|---|---|---|
+| `34e85cc2` | 2.76, 1.76, 1.59; 21 to 22 | 16.0, 11.6, 14.0; 24 | 14.9, 12.5, 15.2; 36 | 62.6, 63.6, 61.0; 14 to 15 |
+| `bdc34aaf` | 1.10, 1.10, 1.18; 10 | 0.09, 0.08, 0.08; 25 | 0.08, 0.09, 0.08; 37 | 0.84, 0.76, 0.76; 14 to 15 |
+
+A cost of drawing was not run as processes. On a machine with eight runnable threads for each core, which woke peers 9 ms late, three races each had a median of 2.0% for the download's owner and 3.0% at 600 ms.
+
 ## What failed
 
 - To forget every wait behind a full downlink cost a stall after a route had grown by 70 ms. Hence the 110 ms.

@@ -45,7 +45,7 @@ The two agree on the one figure that both gave: 59% for words on a drop, against
 
 ## After the cliffs
 
-**The code of "after" is at `3a327e01`, and was taken out of the tree again,** since it failed the gate. The tree races as "before".
+**"After" is `3a327e01`, which failed the gate.** Its parts came back one at a time, and [unreleased.md](unreleased.md) has any that did not.
 
 800 races of 60 s, before and after the changes to the jury, the uplink and the screen. The two are `29fc81e0` and `3a327e01`. Nothing was tuned to the second seed. The last three rows are 100 races each of `smooth`, whose stall at p99 was 0.14% in all.
 
@@ -69,6 +69,21 @@ What stands in the way is as it was: 60 and 48% of their stall waits for words o
 Before, the checker flagged race 546 of the second seed: seat 3 went out before the line, was not back by the result, and kept its place. After, it flagged nothing. That was not traced, so it may be luck.
 
 In 200 strained races with records, with a LAN in each house and part of a slow game's time spent on drawing, on the second seed, a quarter of all stall has no event, and the lag at p99 is 31 frames. So some races live with a full line from end to end. They were not traced either, and are the next thing to look at.
+
+## The screen's changes alone
+
+800 races of seed 1 at `bdc34aaf` leave wired players as they were: a stall of 0.158 / 0.98% at a lag of 6.92, for 0.160 / 0.99 at 6.91. This is where it goes, in per cent of their stall, by what the frame waited for.
+
+| cause | all | a decision | words on a drop | holders | the screen |
+|---|--:|--:|--:|--:|--:|
+| another's first spike | 41.1 | 5.1 | 30.8 | 4.0 | 1.2 |
+| another's later spike | 29.0 | 7.6 | 16.9 | 3.8 | 0.7 |
+| two others at once | 12.9 | 6.2 | 4.9 | 1.6 | 0.2 |
+| another's crash, cut or transfer | 10.1 | 1.6 | 6.8 | 1.4 | 0.3 |
+| the start, a readmission, or no event | 6.9 | 0.9 | 0.8 | 3.7 | 1.4 |
+| all | 100 | 21.3 | 60.3 | 14.6 | 3.7 |
+
+Only 3.7% is the screen's own, so no pacing can halve it at this lag. The goal of 0.08 needs nearly all of the wait for words on a drop to go. All 17 freezes are of two others at once. No new design was tried.
 
 ## What was wrong
 

@@ -42,7 +42,7 @@ Within a minority no way was found. An honest mark takes a whole window beside a
 | `a-clumpy-line-among-twelve` | 10 of 100 | 100 | 20 | 0 of 10 | 35% |
 | `a-far-seat-gives-up-its-delay` | 27 of 60 | 60 | 8 | 0 of 12 | 0.1% |
 
-The last column takes the seeds as fresh draws, since each change of a rule deals them anew. The second race is not shown to be mended.
+The last column takes the seeds as fresh draws, since each change of a rule deals them anew. The second race is not shown to be mended. They [have their seeds back](second-reading-of-version-7.md#the-three-regressions), and pass.
 
 ### 4. A lane of the gate that is terminated may pass (`ddba58e7`)
 
@@ -57,7 +57,7 @@ The lab's liars never say that they have room. So every attack runs with one out
 ### 6. One liar can have all jurors sign in every other frame (`3a2cc419`)
 
 Each fall in a seat's declared delay refreshes the lazy fields at once, and nothing limits how often it may fall. Where that moves its deadline, each honest mark changes, and each change is a signed run to all.
-That is the load which [fills a thin line](thin-lines.md#what-was-tried). `restless_until` guards against the same from a stream that hovers.
+That is the load which [fills a thin line](thin-lines.md#what-was-tried). `restless_until` guards against the same from a stream that hovers. It is now [bounded](second-reading-of-version-7.md#the-three-regressions).
 
 ### 7. Links
 

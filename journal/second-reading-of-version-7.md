@@ -93,7 +93,13 @@ The last is [X8](bugs/X-no-fix.md), which the release has too. But in this race 
 | `a-clock-step-beside-two-liars` | No clock stepped. Two seats took the liars for near, signed sooner as loners, and gave that back. The deadlines waited for a mark that was due anyway. | A deadline follows at once when its seat gives some back. | 0 of 40 |
 | `a-clumpy-line-among-twelve` | No uplink was full. A far seat with clumps of 3 frames was charged until it was benched, and took no delay: the rule for a rough line in debt had been [deleted](deleted-rules.md#deleted). | That rule is back. | 0 of 10 |
 
-Two frames to spare at any distance mended the first two by itself. But a seat would then gain a frame by declaring a delay, which the model's `DelayGainsNothing` forbids.
+On all of their 60, 200 and 100 seeds, none of the three now fails. The table runs that many.
+
+The second mend let a liar make every juror sign again and again, by a delay that keeps changing. The test of that showed an older way: with that mend switched off, a delay of 0 and 1 by turns still changed a juror's mark in 599 frames of 600, through the age at which it signs for a cell.
+So all that goes by a declared delay now shares one bound. Once it has changed over three times a second for long enough to be 2 s in debt, it is followed only as it falls. The same liar gets at most 31 new marks in 10 s.
+To ration the falls was considered, and not built: a fall that is missed costs an honest seat an input, while a rise that is missed only gives it more time.
+
+Two frames to spare at any distance mended the first two races by itself. But a seat would then gain a frame by declaring a delay, which the model's `DelayGainsNothing` forbids.
 For the third, a delay for clumps, or for a large debt, did as well on six seeds. One on probation alone did not.
 
 With these mends, `three-floods-at-the-finish` showed a false alarm of the checker. A liar came back, had 30 inputs dropped and none counted, and its removal was dated before that return. Every seat agreed on the drops.

@@ -24,7 +24,7 @@ That is in `Simulation`, which every `Player` and binding drives, and needs no c
 | that, and one or two frames more | | | 1.0, 2.9 | | |
 | **in hand, and it falls back when short** | 0.26, 0.42 | 0.32, 0.42 | 0.41, 0.67 | 0.04, 0.17 | 0.49, 0.93 |
 
-The mean lag was no higher than in the trap. What is left is mostly the learning, once in a race.
+The mean lag was no higher than in the trap. What is left is mostly the learning, once in a race. [Real processes](downloads.md#as-processes) agree.
 
 ## What lost
 
