@@ -1,10 +1,13 @@
 //! A test of a game's determinism that needs no network.
 
+mod paced;
+
 use std::fmt;
 
 use crate::base::divergence::first_difference;
 use crate::base::game::saved;
 use crate::{Config, Details, Difference, Fields, Frame, Game, Input, Seat, Seats};
+pub use paced::PacedCheck;
 
 /// The first frame at which two ways to the same state gave different ones.
 #[derive(Clone, PartialEq, Eq)]
@@ -13,7 +16,7 @@ pub struct Nondeterminism {
     pub frame: Frame,
     /// What was done that should have made no difference.
     pub detour: Detour,
-    /// The saved state of a game that was played straight through.
+    /// The saved state of a game that was played straight through. Empty if a [`PacedCheck`] had no room to keep it.
     pub expected: Vec<u8>,
     /// The saved state after the detour. Empty if [`Game::load`] refused.
     pub found: Vec<u8>,
@@ -32,6 +35,9 @@ pub enum Detour {
     /// The state was saved and loaded before the frame. Look for a field that is left out, or a
     /// hash map's order.
     Reload,
+    /// The engine ran a frame of its own before this one, which only a [`PacedCheck`] lets it. Look for something
+    /// that the engine keeps or puts off, such as where its physics has a body, or for a clock.
+    Pause,
 }
 
 /// Plays `game` for `frames` frames or to its end, and finds the first frame that a rollback, or
@@ -39,39 +45,69 @@ pub enum Detour {
 ///
 /// `input` is asked once for each of `seats` in each frame; `None` is a seat that has dropped out.
 /// It can't find what differs only between machines, such as floating point: a race reports that
-/// as [`Event::Diverged`](crate::Event::Diverged).
+/// as [`Event::Diverged`](crate::Event::Diverged). It is one call, so a game that asks anything of an engine needs a [`PacedCheck`].
 pub fn check_determinism<G: Game>(
     game: &mut G,
     seats: usize,
     frames: u32,
     mut input: impl FnMut(Frame, Seat) -> Option<G::Input>,
 ) -> Result<Frame, Nondeterminism> {
-    let [mut straight, mut rolled, mut spare, mut reloaded] = [(); 4].map(|()| game.start());
-    let (mut frame, seats) = (Frame::START, Seats::first(seats));
-    let mut expected = Look::at(game, &straight, seats);
-    expected.compare(game, [&straight, &rolled], seats, (frame, Detour::Start))?;
-    for _ in 0..frames {
-        if expected.ranking.is_some() {
-            break;
-        }
-        let refused = || expected.differs(Vec::new(), frame, Detour::Reload);
-        reloaded = game.load(&Look::at(game, &reloaded, seats).saved).ok_or_else(refused)?;
-        frame = frame + 1;
-        let inputs: Vec<_> = seats.iter().map(|seat| input(frame, seat)).collect();
-        game.step(&mut straight, frame, &inputs);
-        expected = Look::at(game, &straight, seats);
-
-        spare.clone_from(&rolled);
-        guess_wrongly(game, &mut spare, frame, &inputs);
-        spare.clone_from(&rolled);
-        game.step(&mut spare, frame, &inputs);
-        std::mem::swap(&mut rolled, &mut spare);
-        expected.compare(game, [&straight, &rolled], seats, (frame, Detour::Rollback))?;
-
-        game.step(&mut reloaded, frame, &inputs);
-        expected.compare(game, [&straight, &reloaded], seats, (frame, Detour::Reload))?;
+    let mut ways = Ways::start(game, Seats::first(seats))?;
+    while !ways.has_played(frames) {
+        ways.advance(game, &mut input)?;
     }
-    Ok(frame)
+    Ok(ways.frame)
+}
+
+/// One game's state, reached straight, by rollbacks, and by saving and loading.
+struct Ways<G: Game> {
+    straight: G::State,
+    rolled: G::State,
+    spare: G::State,
+    reloaded: G::State,
+    seats: Seats,
+    frame: Frame,
+    expected: Look,
+}
+
+impl<G: Game> Ways<G> {
+    fn start(game: &mut G, seats: Seats) -> Result<Self, Nondeterminism> {
+        let [straight, rolled, spare, reloaded] = [(); 4].map(|()| game.start());
+        let (frame, expected) = (Frame::START, Look::at(game, &straight, seats));
+        expected.compare(game, [&straight, &rolled], seats, (frame, Detour::Start))?;
+        Ok(Ways { straight, rolled, spare, reloaded, seats, frame, expected })
+    }
+
+    fn has_played(&self, frames: u32) -> bool {
+        self.expected.ranking.is_some() || (self.frame.0 + 1) as u32 >= frames
+    }
+
+    /// Plays the next frame in each way, and gives its inputs.
+    fn advance(
+        &mut self,
+        game: &mut G,
+        mut input: impl FnMut(Frame, Seat) -> Option<G::Input>,
+    ) -> Result<Vec<Option<G::Input>>, Nondeterminism> {
+        let Ways { straight, rolled, spare, reloaded, expected, .. } = self;
+        let refused = || expected.differs(Vec::new(), self.frame, Detour::Reload);
+        *reloaded = game.load(&Look::at(game, reloaded, self.seats).saved).ok_or_else(refused)?;
+        self.frame = self.frame + 1;
+        let (frame, seats) = (self.frame, self.seats);
+        let inputs: Vec<_> = seats.iter().map(|seat| input(frame, seat)).collect();
+        game.step(straight, frame, &inputs);
+        *expected = Look::at(game, straight, seats);
+
+        spare.clone_from(rolled);
+        guess_wrongly(game, spare, frame, &inputs);
+        spare.clone_from(rolled);
+        game.step(spare, frame, &inputs);
+        std::mem::swap(rolled, spare);
+        expected.compare(game, [straight, rolled], seats, (frame, Detour::Rollback))?;
+
+        game.step(reloaded, frame, &inputs);
+        expected.compare(game, [straight, reloaded], seats, (frame, Detour::Reload))?;
+        Ok(inputs)
+    }
 }
 
 /// Plays as many frames on wrong inputs as a session usually does at most.
@@ -91,7 +127,7 @@ fn guess_wrongly<G: Game>(
 }
 
 /// All that a session can see of a state.
-#[derive(PartialEq)]
+#[derive(PartialEq, Hash)]
 struct Look {
     saved: Vec<u8>,
     /// Those for [`Game::settled`], and those for the view.
@@ -142,11 +178,15 @@ impl fmt::Display for Nondeterminism {
             Detour::Start => "starting again",
             Detour::Rollback => "a rollback",
             Detour::Reload => "saving and loading",
+            Detour::Pause => "a frame of the engine's own",
         };
         write!(f, "frame {} differs after {detour}", self.frame)?;
         if let Some((first, rest)) = self.fields.split_first() {
             write!(f, ": {first}")?;
             return if rest.is_empty() { Ok(()) } else { write!(f, ", and {} more", rest.len()) };
+        }
+        if self.detour == Detour::Pause && self.expected.is_empty() && !self.found.is_empty() {
+            return Ok(());
         }
         let Some(at) = first_difference(&self.expected, &self.found) else {
             return write!(

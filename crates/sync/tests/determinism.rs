@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use skidline_sync::{Detour, Frame, Game, Nondeterminism, Seat, check_determinism};
+use skidline_sync::{Detour, Frame, Game, Nondeterminism, PacedCheck, Seat, check_determinism};
 
 /// The frame from which each mistake has an effect.
 const STRIKES: Frame = Frame(17);
@@ -87,7 +87,10 @@ impl Game for Sum {
 
 fn check(mistake: Mistake, frames: u32) -> Result<Frame, Nondeterminism> {
     let input = |frame: Frame, seat: Seat| (seat.index() == 0).then_some(frame.0 as u8);
-    check_determinism(&mut Sum { mistake, outside: 0 }, 2, frames, input)
+    let at_once = check_determinism(&mut Sum { mistake, outside: 0 }, 2, frames, input);
+    let mut paced = PacedCheck::new(Sum { mistake, outside: 0 }, 2, frames, input);
+    assert_eq!(std::iter::repeat_with(|| paced.poll()).flatten().next(), Some(at_once.clone()));
+    at_once
 }
 
 #[test]
@@ -162,4 +165,68 @@ fn standings_and_details_are_compared_too() {
         let game = &mut Forgetful { steps: 0, in_standings };
         assert!(check_determinism(game, 2, 10, |_, _| Some(false)).is_err(), "{in_standings}");
     }
+}
+
+/// An engine that learns where a body is only in a frame of its own.
+#[derive(Default)]
+struct Engine {
+    told: Cell<i32>,
+    known: Cell<i32>,
+}
+
+/// It moves its body in every frame, and in one of them asks the engine where that is.
+struct Asker(Rc<Engine>, Option<Frame>);
+
+impl Game for Asker {
+    type State = i32;
+    type Input = bool;
+
+    fn start(&mut self) -> i32 {
+        0
+    }
+    fn step(&mut self, at: &mut i32, frame: Frame, _: &[Option<bool>]) {
+        *at += 1 + if self.1 == Some(frame) { self.0.known.get() } else { 0 };
+        self.0.told.set(*at);
+    }
+    fn save(&self, at: &i32, out: &mut Vec<u8>) {
+        out.extend(at.to_le_bytes());
+    }
+    fn load(&self, bytes: &[u8]) -> Option<i32> {
+        bytes.try_into().ok().map(i32::from_le_bytes)
+    }
+    fn describe(&self, at: &i32, fields: &mut skidline_sync::Fields) {
+        fields.add("at", at);
+    }
+    fn ranking(&self, _: &i32) -> Option<Vec<Seat>> {
+        None
+    }
+}
+
+/// Also gives how many frames of the engine's it took.
+fn check_in_engine(asks_in: Option<Frame>) -> (Result<Frame, Nondeterminism>, usize) {
+    let (engine, input) = (Rc::<Engine>::default(), |_, _| Some(false));
+    let at_once = check_determinism(&mut Asker(engine.clone(), asks_in), 2, 200, input);
+    assert_eq!(at_once, Ok(Frame(199)));
+    let mut check = PacedCheck::new(Asker(engine.clone(), asks_in), 2, 200, input);
+    let mut polls = 1;
+    while check.poll().is_none() {
+        engine.known.set(engine.told.get());
+        polls += 1;
+    }
+    (check.poll().unwrap(), polls)
+}
+
+#[test]
+fn only_the_paced_check_finds_what_an_engine_puts_off_in_whichever_frame() {
+    for frame in (0..200).map(Frame) {
+        let found = check_in_engine(Some(frame)).0.unwrap_err();
+        assert_eq!((found.frame, found.detour), (frame, Detour::Pause));
+    }
+    let said = check_in_engine(Some(Frame(70))).0.unwrap_err().to_string();
+    assert_eq!(said, "frame 70 differs after a frame of the engine's own: at is 141, not 71");
+}
+
+#[test]
+fn a_sound_game_takes_one_poll_and_then_one_for_each_frame() {
+    assert_eq!(check_in_engine(None), (Ok(Frame(199)), 201));
 }
