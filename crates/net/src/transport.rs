@@ -56,6 +56,11 @@ pub trait Transport {
         None
     }
 
+    /// The seats that it reaches through a relay just now, for the [`Summary`](skidline_sync::Summary). A wrapper passes it on.
+    fn relayed(&self) -> Seats {
+        Seats::default()
+    }
+
     /// Sleeps until `wake` says. It may return early, as it does on a signal.
     fn wait(&mut self, wake: Wake) -> io::Result<()>;
 }

@@ -200,6 +200,10 @@ impl Transport for Meshes {
         }
     }
 
+    fn relayed(&self) -> Seats {
+        self.webrtc.as_ref().map(|it| it.0.relayed()).unwrap_or_default()
+    }
+
     fn metered(&self) -> Option<(Seats, u32)> {
         self.webrtc.as_ref()?.0.metered()
     }

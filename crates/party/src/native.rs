@@ -266,6 +266,10 @@ impl Transport for Lane {
         self.roster.key(seat).inspect(|key| lock(&self.shared.network).follow(key, source));
     }
 
+    fn relayed(&self) -> skidline_sync::Seats {
+        lock(&self.shared.network).relayed()
+    }
+
     fn metered(&self) -> Option<(skidline_sync::Seats, u32)> {
         lock(&self.shared.network).metered()
     }

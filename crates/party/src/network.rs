@@ -59,6 +59,11 @@ pub trait Network {
         None
     }
 
+    /// The seats of the race that it reaches through a relay just now.
+    fn relayed(&self) -> Seats {
+        Seats::default()
+    }
+
     /// Sleeps until `wake` says. It may return early.
     fn wait(&mut self, wake: Wake) -> io::Result<()>;
 }

@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -34,11 +32,10 @@ pub struct Ice {
     gathering_since: Option<Instant>,
 }
 
-/// A race's links are kept, looked at and saved until this is dropped.
+/// A race's links are kept and saved until this is dropped.
 pub struct Links {
     pub endpoint: Endpoint,
     _alive: mpsc::Sender<()>,
-    relayed: Arc<AtomicU32>,
 }
 
 /// What has changed since the call, or was never in it.
@@ -126,24 +123,16 @@ impl Ice {
         let rivals = keys.iter().zip(&call.entrants).filter_map(latest).collect();
         let introducer = call.introducer.as_deref().unwrap_or(league);
         let rendezvous = self.endpoint.expect(&call.roster, &rivals, introducer);
-        self.keep(rendezvous, keys, path)
+        self.keep(rendezvous, path)
     }
 
-    fn keep(
-        &self,
-        rendezvous: Rendezvous,
-        keys: Vec<PublicKey>,
-        path: PathBuf,
-    ) -> io::Result<Links> {
-        let ((_alive, dropped), relayed) = (mpsc::channel(), Arc::<AtomicU32>::default());
-        let links = Links { endpoint: self.endpoint.clone(), _alive, relayed: relayed.clone() };
-        let (endpoint, relays) = (self.endpoint.clone(), self.relays.clone());
+    fn keep(&self, rendezvous: Rendezvous, path: PathBuf) -> io::Result<Links> {
+        let (_alive, dropped) = mpsc::channel();
+        let links = Links { endpoint: self.endpoint.clone(), _alive };
+        let relays = self.relays.clone();
         let look = move || {
             let mut saved = Trail::default();
             while dropped.recv_timeout(MOMENT) == Err(RecvTimeoutError::Timeout) {
-                let paths = keys.iter().filter_map(|it| endpoint.path(it));
-                let by_relay = paths.filter(|&it| it == skidline_webrtc::Path::Relayed);
-                relayed.fetch_max(by_relay.count() as u32, Relaxed);
                 let known = Trail { relays: relays.clone(), rivals: rendezvous.rivals() };
                 if known != saved
                     && serde_json::to_vec(&known).is_ok_and(|it| write_durably(&path, &it).is_ok())
@@ -153,12 +142,5 @@ impl Ice {
             }
         };
         std::thread::Builder::new().name("skidline links".into()).spawn(look).map(|_| links)
-    }
-}
-
-impl Links {
-    /// The most links that have gone through a TURN relay at once.
-    pub fn relayed(&self) -> u32 {
-        self.relayed.load(Relaxed)
     }
 }

@@ -182,8 +182,6 @@ impl Member {
     pub fn report(&self, mut summary: Summary) {
         self.has_paper.notify_one();
         if let Some(race) = &self.race {
-            let by_turn = race.links.as_ref().map_or(0, |it| it.relayed());
-            summary.relayed_links = summary.relayed_links.max(by_turn);
             race.add_waits(&mut summary.phases);
             self.order(Order::Report { race: race.roster.race().into(), summary });
         }

@@ -36,7 +36,7 @@ pub struct Summary {
     pub dropped_inputs: u32,
     /// Of a thousand datagrams to this player, how many were lost.
     pub loss_per_mille: u32,
-    /// How many seats' inputs other players had to pass on, at some time.
+    /// How many seats it heard through other players, or natively through a TURN relay, at some time in the race.
     pub relayed_links: u32,
     /// How often this player dropped out, and loaded a state to come back.
     pub rejoins: u32,
@@ -183,6 +183,11 @@ impl Summarizer {
                 self.relayed.insert(seat);
             }
         }
+    }
+
+    /// Takes the seats that the transport has reached through a relay.
+    pub fn handle_relayed(&mut self, seats: Seats) {
+        seats.iter().for_each(|seat| self.relayed.insert(seat));
     }
 
     /// The race so far.

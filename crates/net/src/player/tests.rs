@@ -118,3 +118,37 @@ fn one_that_nobody_hears_gives_way_to_a_launch_that_has_raced_in_its_seat() {
     paused.abandon();
     assert!(has_given_way);
 }
+
+/// Loses everything, and says that a relay carries two seats.
+struct ByRelay;
+
+impl Transport for ByRelay {
+    type Source = ();
+
+    fn send(&mut self, _: Seat, _: &[u8]) {}
+    fn flush(&mut self) {}
+    fn receive(&mut self, _: impl FnMut(crate::Arrival<()>)) -> io::Result<bool> {
+        Ok(false)
+    }
+    fn follow(&mut self, _: Seat, (): ()) {}
+    fn relayed(&self) -> Seats {
+        Seats::first(2)
+    }
+    fn wait(&mut self, _: Wake) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn the_summary_counts_the_links_that_a_relay_carries() {
+    let (folder, key, life) = (tempfile::tempdir().unwrap(), fresh_key(), fresh_life());
+    let setup = Setup::new(Roster::alone("idle", key.public(), life).unwrap(), key, life);
+    let data = DataFolder::new(folder.path());
+    let mut player = Player::start(Idle, setup, ByRelay, data, Threads::One).unwrap();
+    while player.refresh(false).unwrap().frame < Frame(10) {
+        thread::sleep(UNSEEN_REFRESH);
+    }
+    let summary = player.summary();
+    player.abandon();
+    assert_eq!(summary.relayed_links, 2);
+}

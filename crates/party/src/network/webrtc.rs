@@ -120,6 +120,11 @@ impl Network for OverWebRtc {
     }
 
     #[cfg(not(target_arch = "wasm32"))]
+    fn relayed(&self) -> skidline_sync::Seats {
+        self.race.as_ref().map(|it| it.mesh.relayed()).unwrap_or_default()
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
     fn metered(&self) -> Option<(skidline_sync::Seats, u32)> {
         self.race.as_ref()?.mesh.metered()
     }

@@ -175,12 +175,16 @@ impl Transport for Mesh {
         }
     }
 
+    fn relayed(&self) -> Seats {
+        let (board, roster, now) = (lock(&self.shared().board), &self.claim.roster, now());
+        let is_relayed = |key| board.path(now, &key) == Some(crate::Path::Relayed);
+        roster.seats().filter(|it| roster.key(it).is_some_and(is_relayed))
+    }
+
     /// A relay drops the rest of a second that is over its limit, with no queue to warn of it, and inputs too.
     fn metered(&self) -> Option<(Seats, u32)> {
-        let (board, roster, now) = (lock(&self.shared().board), &self.claim.roster, now());
-        let limit = board.context.limit_kbit()?;
-        let is_relayed = |key| board.path(now, &key) == Some(crate::Path::Relayed);
-        let seats = roster.seats().filter(|it| roster.key(it).is_some_and(is_relayed));
+        let limit = lock(&self.shared().board).context.limit_kbit()?;
+        let seats = self.relayed();
         let kbit = limit.saturating_sub(RACE_KBIT * seats.len() as u32).max(limit / 4);
         (!seats.is_empty()).then_some((seats, kbit))
     }

@@ -52,6 +52,12 @@ impl Race {
         self.seats[0].1.metered().map(|(seats, kbit)| (seats.len(), kbit))
     }
 
+    /// How many links the first seat's mesh says that a relay carries.
+    #[allow(dead_code, reason = "only the tests of relays ask")]
+    pub fn relayed(&self) -> usize {
+        self.seats[0].1.relayed().len()
+    }
+
     fn beat(&mut self) {
         self.beat += 1;
         let seats = Vec::from_iter(self.seats.iter().map(|it| it.0));

@@ -205,6 +205,7 @@ fn snapshots_get_what_the_race_leaves_of_the_limit_that_a_relay_states() {
     race.until_all_hear();
     // `max-bps=250000`, in units of 1,024 bits.
     race.until(|it| it.metered() == Some((2, 1953 - 2 * 130)));
+    assert_eq!(race.relayed(), 2);
     let [bob, cy] = [225, 226].map(|it| open(it, false, &meeting));
     Race::new(&[&bob, &cy])
         .until(|it| bob.path(&cy.key()) == Some(Path::Direct) && it.metered().is_none());
