@@ -117,4 +117,11 @@ impl Party {
     pub fn cup(&self) -> Cup {
         self.0.core().cup()
     }
+
+    /// Whether the cup's last race has ended for every member, and all have the same results. So the cup is final, and nobody needs this player for it.
+    ///
+    /// One who was removed from that race gets its result from the rest. A cheater can keep this false, so let the player leave regardless.
+    pub fn is_cup_over(&self) -> bool {
+        self.0.core().is_cup_over()
+    }
 }

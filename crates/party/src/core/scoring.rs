@@ -11,7 +11,7 @@ use skidline_sync::{Hash, PublicKey, RaceResult, Time};
 
 use super::Core;
 use crate::cup::{self, Heat, Placings};
-use crate::status::{Message, Status};
+use crate::status::{Message, Stage, Status};
 use crate::{Cup, Error, encode, stream};
 
 /// How long one member is asked for a heat. Then another may be.
@@ -53,6 +53,16 @@ impl Core {
     pub fn cup(&self) -> Cup {
         let placings = |number| Some(&self.scoring.verified.get(self.own.counted.get(&number)?)?.1);
         Cup::of(&Vec::from_iter(self.numbers().map(placings)), self.options.cup_races)
+    }
+
+    /// As [`Party::is_cup_over`](crate::Party::is_cup_over).
+    pub fn is_cup_over(&self) -> bool {
+        let is_through = |its: &Status| {
+            matches!(its.stage, Stage::Idle | Stage::Ready(_) | Stage::Left)
+                && self.numbers().all(|it| its.counted.get(&it) == self.own.counted.get(&it))
+        };
+        self.numbers().count() == usize::from(self.options.cup_races)
+            && self.company().all(|(_, its)| is_through(its))
     }
 
     pub(super) fn keep_the_cup(&mut self) {

@@ -296,3 +296,26 @@ fn a_result_is_scored_though_its_player_has_been_led_back_to_an_older_race() {
     world.pass(1.0);
     assert!(fields(&world.core(0).cup()).contains(&vec![0, 3]));
 }
+
+#[test]
+fn a_cup_is_over_only_once_one_who_was_removed_from_its_last_race_has_the_result() {
+    let mut world = World::of(3, 1);
+    let is_over_for_any = |world: &World| world.running().any(|it| it.1.is_cup_over());
+    for _ in 0..3 {
+        race(&mut world, &[0, 1, 2]);
+        assert!(!is_over_for_any(&world));
+    }
+    let result = result_of(&world.race(), &[0, 1, 2]);
+    world.core(2).end_race();
+    world.pass(5.0);
+    assert!(!is_over_for_any(&world), "two still race");
+    for racer in [0, 1] {
+        world.core(racer).score(&result).unwrap();
+        world.core(racer).end_race();
+    }
+    world.until("it is over for one", 5, is_over_for_any);
+    let cup = world.core(0).cup();
+    assert_eq!(world.core(2).cup(), cup, "so the others may go at once");
+    assert!(cup.scores.iter().all(|it| it.places[3].is_some()));
+    world.until("it is over for all", 5, |world| world.running().all(|it| it.1.is_cup_over()));
+}
