@@ -2,8 +2,7 @@
 
 use std::collections::VecDeque;
 use std::process::ExitCode;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
-use std::thread::{self, JoinHandle, sleep};
+use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -12,7 +11,7 @@ use skidline_net::now;
 use skidline_sync::{Node, PublicKey, Roster, SecretKey};
 use skidline_terminal::{say, warn};
 use skidline_watch::webrtc::{Booth, Channels, Follow, Usher, Venue};
-use skidline_watch::{BadLink, Link};
+use skidline_watch::{BadLink, Link, OnAir};
 use skidline_webrtc::Endpoint;
 use skidline_window::grandstand::{HoldBack, REFRESH, WatchArgs, announce};
 
@@ -44,9 +43,8 @@ pub struct Feed {
     hold_back: Duration,
     /// The link that was printed last.
     announced: Option<Follow>,
-    /// The last race's booth, and the thread that gives its spectators the end once the node is done.
-    booth: Arc<Mutex<Option<Booth>>>,
-    lingerer: Option<JoinHandle<()>>,
+    /// The last race's.
+    on_air: Option<OnAir>,
 }
 
 impl FeedArgs {
@@ -56,8 +54,7 @@ impl FeedArgs {
             server,
             hold_back,
             announced: None,
-            booth: Arc::default(),
-            lingerer: None,
+            on_air: None,
         })
     }
 }
@@ -87,46 +84,36 @@ impl Feed {
         let follow = self.announced.clone();
         let follow =
             follow.or_else(|| self.announce(key.public(), card.room(), card.introducer.as_deref()));
-        let booth = follow.context("the race has no link, so give --feed-at").and_then(|follow| {
-            Ok(Booth::open(key, roster, &follow.venue, self.hold_back, card.names().0)?)
-        });
-        let booth = booth.inspect_err(|error| warn!("warning: nobody can watch: {error}")).ok();
         // The last race's goes now. It no longer minds the uplink, which this race needs.
-        lock(&self.booth).take();
-        self.booth = Arc::new(Mutex::new(booth));
-        let (booth, (observing, observed)) = (self.booth.clone(), mpsc::channel::<()>());
-        let observer = move |node: &Node| {
-            let _until_the_node_is_done = &observing;
-            lock(&booth).iter_mut().for_each(|booth| booth.tick(node, now()));
-        };
-        let booth = self.booth.clone();
-        self.lingerer = Some(thread::spawn(move || {
-            let _closed = observed.recv();
-            while lock(&booth).as_mut().is_some_and(|booth| booth.linger(now())) {
-                sleep(REFRESH);
-            }
-            lock(&booth).take();
-        }));
-        observer
+        self.on_air = None;
+        let opened = follow.context("the race has no link, so give --feed-at").and_then(|follow| {
+            Ok(OnAir::of(Booth::open(key, roster, &follow.venue, self.hold_back, card.names().0)?)?)
+        });
+        let opened = opened.inspect_err(|error| warn!("warning: nobody can watch: {error}")).ok();
+        let (on_air, mut observer) = opened.unzip();
+        self.on_air = on_air;
+        move |node: &Node| observer.iter_mut().for_each(|observer| observer(node))
     }
 
     /// Waits, after a race, until its spectators have had a moment to get the end.
     pub fn see_off(&self) {
         let until = now() + SEE_OFF;
-        while now() < until && lock(&self.booth).is_some() {
+        while now() < until && self.is_on_air() {
             sleep(REFRESH);
         }
+    }
+
+    fn is_on_air(&self) -> bool {
+        self.on_air.as_ref().is_some_and(|it| !it.has_ended())
     }
 }
 
 impl Drop for Feed {
     fn drop(&mut self) {
-        self.lingerer.take().map(JoinHandle::join);
+        while self.is_on_air() {
+            sleep(REFRESH);
+        }
     }
-}
-
-fn lock(booth: &Mutex<Option<Booth>>) -> MutexGuard<'_, Option<Booth>> {
-    booth.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// The link of each of these players that answers, once one does. They are asked in turn, since they share a mailbox.

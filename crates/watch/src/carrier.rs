@@ -83,6 +83,24 @@ pub trait Carrier {
     fn dial(&mut self, _feed: Option<Address>) {}
 }
 
+impl<C: Carrier + ?Sized> Carrier for Box<C> {
+    fn send(&mut self, to: Address, datagram: &[u8]) {
+        C::send(self, to, datagram);
+    }
+
+    fn receive(&mut self) -> Option<(Address, Vec<u8>)> {
+        C::receive(self)
+    }
+
+    fn reaches(&self, address: Address) -> bool {
+        C::reaches(self, address)
+    }
+
+    fn dial(&mut self, feed: Option<Address>) {
+        C::dial(self, feed);
+    }
+}
+
 /// Two networks at once. Each loses what is not for it.
 impl<A: Carrier, B: Carrier> Carrier for (A, B) {
     fn send(&mut self, to: Address, datagram: &[u8]) {

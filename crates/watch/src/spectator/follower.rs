@@ -94,7 +94,7 @@ impl Rulings {
 /// A roster without its terms of entry. The race's hash does not cover those, so a feed could put anything there.
 fn hashed_part(json: &str) -> Option<Roster> {
     let mut fields: serde_json::Map<_, _> = serde_json::from_str(json).ok()?;
-    fields.retain(|name, _| ["race", "keys", "first_lives"].contains(&name.as_str()));
+    fields.retain(|name, _| ["race", "keys", "first_lives", "alone"].contains(&name.as_str()));
     serde_json::from_value(fields.into()).ok()
 }
 
@@ -340,3 +340,6 @@ impl<G: Game> Follower<G> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;
