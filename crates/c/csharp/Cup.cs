@@ -57,7 +57,7 @@ static class Program
     static int corrections;
     static uint stroke;
     static Sprint sprint;
-    static Peer peer;
+    static Peer peer, scored;
 
     static string Text(byte[] bytes) => Encoding.UTF8.GetString(bytes);
 
@@ -85,9 +85,11 @@ static class Program
     }
 
     // One refresh of the display. Says whether the race is done.
-    static bool Row()
+    static bool Row(Party party)
     {
         var refresh = peer.Refresh((ulong)(stroke++ % 10 + peer.Seat % 3));
+        // A player who was removed has no result. It gets that from the others, and has a seat in the next race.
+        if ((refresh.Status == Status.Finished || refresh.Status == Status.Void) && scored != peer) party.Score(scored = peer);
         foreach (var effect in peer.Effects().ToArray()) splashes[(int)effect.Stage]++;
         byte[] was = new byte[sprint.StateSize], now = new byte[sprint.StateSize];
         if (peer.Correction(was, now) != Race.NoFrame && !was.SequenceEqual(now)) corrections++;
@@ -115,13 +117,12 @@ static class Program
                 Hear(party, args[0]);
                 var view = party.Overview();
                 if (view.CanStartWithAll && party.Members().Count(it => it.Phase == Phase.Ready) == int.Parse(args[1])) party.Start();
-                if (peer == null || !Row()) continue;
-                party.Score(peer);
+                if (peer == null && view.IsCupOver) break;
+                if (peer == null || !Row(party)) continue;
                 if (peer.ProofJson() != "") Console.WriteLine("somebody cheated");
                 peer.Dispose();
                 peer = null;
-                if (view.CupRaced == view.CupRaces) break;
-                party.SetReady(true);
+                party.SetReady(view.CupRaced < view.CupRaces);
             }
             foreach (var it in party.Cup()) Console.WriteLine($"cup: {it.Key} has {it.Points}, and came {it.Places[3]} in the last");
         }

@@ -93,12 +93,16 @@ static void hear(SkidlineParty party, const char *folder, SkidlinePeer *peer) {
 static int splashes[3], corrections;
 
 // One refresh of the display. Says whether the race is done.
-static bool row(SkidlinePeer peer) {
+static bool row(SkidlineParty party, SkidlinePeer peer) {
+    static SkidlinePeer scored;
     static double offsets[SKIDLINE_MAX_SEATS]; // Each boat is drawn so far from where it is.
     static unsigned stroke;
     River now, was, is;
     SkidlineRefresh refresh;
     check(skidline_peer_refresh(peer, stroke++ % 10 + sprint.seat % 3, NULL, &now, sizeof now, &refresh));
+    // A player who was removed has no result. It gets that from the others, and has a seat in the next race.
+    bool has_result = refresh.status == SKIDLINE_STATUS_FINISHED || refresh.status == SKIDLINE_STATUS_VOID;
+    if (has_result && scored != peer) check(skidline_party_score(party, scored = peer));
 
     SkidlineEffect news[1024];
     size_t count;
@@ -143,14 +147,13 @@ int main(int argc, char **argv) {
         hear(party, argv[1], &peer);
         check(skidline_party_overview(party, &view));
         if (view.can_start_with_all && view.members == atoi(argv[2])) check(skidline_party_start(party));
-        if (!peer || !row(peer)) continue;
-        check(skidline_party_score(party, peer));
+        if (!peer && view.is_cup_over) break;
+        if (!peer || !row(party, peer)) continue;
         check(skidline_peer_proof_json(peer, NULL, 0, &count));
         if (count > 1) puts("somebody cheated");
         check(skidline_peer_free(peer));
         peer = 0;
-        if (view.cup_raced == view.cup_races) break;
-        check(skidline_party_set_ready(party, true));
+        check(skidline_party_set_ready(party, view.cup_raced < view.cup_races));
     }
 
     SkidlineScore scores[SKIDLINE_MAX_SEATS];

@@ -14,6 +14,7 @@
 // A function that takes a struct is exported with the number of the structs' layout, so that a program
 // and a library of two releases can't misread each other. Call it by the short name.
 #define skidline_check_determinism skidline_check_determinism_v3
+#define skidline_check_start skidline_check_start_v3
 #define skidline_default_config skidline_default_config_v3
 #define skidline_find_desync skidline_find_desync_v3
 #define skidline_league_call skidline_league_call_v3
@@ -39,6 +40,9 @@
 #define skidline_peer_stats skidline_peer_stats_v3
 #define skidline_peer_summary skidline_peer_summary_v3
 #define skidline_responsive_config skidline_responsive_config_v3
+#define skidline_spectator_open skidline_spectator_open_v3
+#define skidline_spectator_refresh skidline_spectator_refresh_v3
+#define skidline_spectator_result skidline_spectator_result_v3
 #define skidline_verify skidline_verify_v3
 #define skidline_verify_abandonment skidline_verify_abandonment_v3
 #define skidline_verify_proof skidline_verify_proof_v3
@@ -101,16 +105,6 @@ typedef enum {
   SKIDLINE_CODE_NOT_NOW,
 } SkidlineCode;
 
-// Every effect is predicted once, and then either confirmed or cancelled once, perhaps in the same refresh.
-typedef enum {
-  // It is on the screen now: start the sound or the sparks.
-  SKIDLINE_STAGE_PREDICTED,
-  // It is final.
-  SKIDLINE_STAGE_CONFIRMED,
-  // It didn't happen after all: fade it out.
-  SKIDLINE_STAGE_CANCELLED,
-} SkidlineStage;
-
 // What happened. Later versions may add kinds.
 typedef enum {
   // Datagrams have begun to come straight from the seat, for the first time or again.
@@ -145,6 +139,16 @@ typedef enum {
   // A quorum is in touch, but has certified nothing for 13 s or so. ABSENT follows for each seat that it waits for.
   SKIDLINE_EVENT_KIND_UNDECIDED,
 } SkidlineEventKind;
+
+// Every effect is predicted once, and then either confirmed or cancelled once, perhaps in the same refresh.
+typedef enum {
+  // It is on the screen now: start the sound or the sparks.
+  SKIDLINE_STAGE_PREDICTED,
+  // It is final.
+  SKIDLINE_STAGE_CONFIRMED,
+  // It didn't happen after all: fade it out.
+  SKIDLINE_STAGE_CANCELLED,
+} SkidlineStage;
 
 typedef enum {
   // There is no more news for now.
@@ -247,6 +251,21 @@ typedef enum {
   SKIDLINE_QUALITY_DOWN,
 } SkidlineQuality;
 
+// Where a spectator stands.
+typedef enum {
+  // It has no feed.
+  SKIDLINE_WATCH_STATUS_SEARCHING,
+  // It has a feed, and waits for frames.
+  SKIDLINE_WATCH_STATUS_WAITING,
+  SKIDLINE_WATCH_STATUS_WATCHING,
+  // skidline_spectator_result has the result.
+  SKIDLINE_WATCH_STATUS_OVER,
+  // It has given up: no feed answers any longer, or all that do have lied.
+  SKIDLINE_WATCH_STATUS_LOST,
+  // The race is of another game, or another version of it.
+  SKIDLINE_WATCH_STATUS_OTHER_GAME,
+} SkidlineWatchStatus;
+
 // One player's end of one race. Never 0, and never reused. Any thread may use it, one at a time.
 typedef uint64_t SkidlinePeer;
 
@@ -270,14 +289,6 @@ typedef struct {
   int64_t silent_ms[SKIDLINE_MAX_SEATS];
 } SkidlineAbandoned;
 
-// News of one of the effects that the game's `effects` names.
-typedef struct {
-  uint64_t id;
-  // The frame that it was first predicted in. It stays the same if a rollback moves the effect.
-  int32_t frame;
-  SkidlineStage stage;
-} SkidlineEffect;
-
 // What one seat does in one frame.
 typedef struct {
   // What the seat gave skidline_peer_refresh, or a guess at it. A cheater can send any bits.
@@ -299,6 +310,9 @@ typedef struct {
 //
 // The state is copied, hashed and sent as it is. So it holds no pointers, its padding stays zero,
 // and every platform in a race must lay it out alike. It is aligned to 16 bytes.
+//
+// A state that grows, or holds pointers, needs `copy`, `discard`, `save` and `load` instead. Its block is then never moved, and is neither
+// hashed nor sent. A call that copies out a state copies only the block, which is good until the next refresh, and must not be discarded.
 typedef struct {
   // Passed to each callback. It must outlive the peer.
   void *user;
@@ -342,7 +356,29 @@ typedef struct {
   // Optional: with it, skidline_peer_free never blocks. While the race needs a peer that has been freed, its physics and any transport
   // go on, on a thread of the library's. This is then called, on either thread, and is the last use of `user`. A join that fails does not call it.
   void (*release)(void *user);
+  // Optional: what the game was made from, such as its seats, track and seed, in any form that you can read back. Peers start together
+  // only if theirs are the same, and a spectator makes its game from it. Only the call that makes the peer reads it.
+  const char *rules;
+  // Optional, with the next three: makes `to`, which comes zeroed, a copy of `from` that shares nothing which `step` changes.
+  void (*copy)(void *user, void *to, const void *from);
+  // Frees what a state owns. It is called once for each that `start`, `copy` or `load` has filled in, and before `release`.
+  void (*discard)(void *user, void *state);
+  // Writes the state as up to 64 MiB, and returns how many bytes that takes, even if there is no `room` for all. Equal states must give equal bytes.
+  size_t (*save)(void *user, const void *state, uint8_t *bytes, size_t room);
+  // The reverse, into a state that comes zeroed. If the bytes make no sense it returns false, and leaves nothing to discard.
+  bool (*load)(void *user, void *state, const uint8_t *bytes, size_t size);
 } SkidlineGame;
+
+// A check of determinism that lets the engine's own frames come between its steps. Never 0, and never reused.
+typedef uint64_t SkidlineCheck;
+
+// News of one of the effects that the game's `effects` names.
+typedef struct {
+  uint64_t id;
+  // The frame that it was first predicted in. It stays the same if a rollback moves the effect.
+  int32_t frame;
+  SkidlineStage stage;
+} SkidlineEffect;
 
 // Whom a race that can't go on is waiting for.
 typedef struct {
@@ -535,6 +571,8 @@ typedef struct {
   // How many of the cup's races have begun.
   uint8_t cup_raced;
   uint8_t cup_races;
+  // The last of them has ended for every member, and all have the same results. A cheater can keep this false.
+  bool is_cup_over;
   uint16_t settings_size;
   uint8_t settings[SKIDLINE_MAX_MESSAGE];
 } SkidlineOverview;
@@ -708,13 +746,45 @@ typedef struct {
   uint32_t dropped_inputs;
   // Of a thousand datagrams to this player, how many were lost.
   uint32_t loss_per_mille;
-  // How many seats' inputs other players had to pass on, at some time.
+  // How many seats it heard through other players or a TURN relay, at some time in the race.
   uint32_t relayed_links;
   // How often this player dropped out, and loaded a state to come back.
   uint32_t rejoins;
   // How often its physics differed from the others'.
   uint32_t desyncs;
 } SkidlineSummary;
+
+// What a racer sends to spectators. It runs on the library's threads, and outlives its peer. Never 0, and never reused.
+typedef uint64_t SkidlineFeed;
+
+// Which race to watch, and how.
+typedef struct {
+  // From skidline_feed_link.
+  const char *link;
+  // Passed to `make_game`. It must outlive the spectator, as must the game's own.
+  void *user;
+  // Fills in `game`, which comes zeroed, from the `rules` that a quorum has started with. False if those are another game's.
+  // It is called inside a refresh, and the game's `release` never is.
+  bool (*make_game)(void *user, const char *rules, SkidlineGame *game);
+  // Pass the feed on to nobody, and so tell no other spectator this one's address. A racer feeds only two, and they the rest.
+  bool feeds_nobody;
+} SkidlineSpectatorOptions;
+
+// Someone with no seat, who trusts only a link. Never 0, and never reused. Any thread may use it, one at a time.
+typedef uint64_t SkidlineSpectator;
+
+// What one refresh of a spectator came to.
+typedef struct {
+  SkidlineWatchStatus status;
+  // The frame to draw, or SKIDLINE_NO_FRAME while that is still the starting state.
+  int32_t frame;
+  // How far to blend from the previous state, at 0, to the current one, at 1.
+  float fraction;
+  // skidline_spectator_states has something to draw.
+  bool has_state;
+  // Nothing is left to do. After the result it stays until those whom it feeds have that too.
+  bool done;
+} SkidlineSight;
 
 #ifdef __cplusplus
 extern "C" {
@@ -734,6 +804,33 @@ SkidlineCode skidline_verify_abandonment_v3(const char *record_path,
 
 // A sentence on this thread's last error. Never null, and good until its next failing call.
 const char *skidline_last_error(void);
+
+// Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
+//
+// If a frame comes out differently, the code is INVALID and the error names the frame, and the field or byte.
+// It is one call, so a game that asks anything of an engine needs skidline_check_start.
+SkidlineCode skidline_check_determinism_v3(const SkidlineGame *game,
+                                           uint32_t frames,
+                                           uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
+
+// Begins the same check, which then also plays each frame again after a frame of the engine's own. Nothing is played yet.
+//
+// The game's `user` must outlive it, and `release` is not called.
+SkidlineCode skidline_check_start_v3(const SkidlineGame *game,
+                                     uint32_t frames,
+                                     uint64_t (*input)(void *user, int32_t frame, uint8_t seat),
+                                     SkidlineCheck *out);
+
+// Call it once in each of the engine's frames, until it has `passed`, or gives INVALID as skidline_check_determinism does.
+//
+// `state` is optional, and gets the state to draw as in a race. With it, `size` must be the game's state_size.
+SkidlineCode skidline_check_poll(SkidlineCheck check,
+                                 void *state,
+                                 size_t size,
+                                 bool *passed);
+
+// Frees it, at any time.
+SkidlineCode skidline_check_free(SkidlineCheck check);
 
 // Gives the last refresh's news of effects, in order. `effects` gets at most `room`, and `count` how many there are.
 SkidlineCode skidline_peer_effects_v3(SkidlinePeer peer,
@@ -762,13 +859,6 @@ SkidlineCode skidline_find_desync_v3(const SkidlineGame *game,
                                      char *text,
                                      size_t size,
                                      size_t *needed);
-
-// Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
-//
-// If a frame comes out differently, the code is INVALID and the error names the frame, and the field or byte.
-SkidlineCode skidline_check_determinism_v3(const SkidlineGame *game,
-                                           uint32_t frames,
-                                           uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
 
 // Says who is missing and for how long yet, within 2 s of a race's losing its quorum.
 SkidlineCode skidline_peer_holdup_v3(SkidlinePeer peer, SkidlineHoldup *out);
@@ -897,8 +987,11 @@ SkidlineCode skidline_party_race_v3(SkidlineParty party,
                                     bool one_thread,
                                     SkidlinePeer *out);
 
-// Verifies the result that the race's peer has, and counts it in the cup.
-SkidlineCode skidline_party_score(SkidlineParty party, SkidlinePeer peer);
+// Verifies the result that the race's peer has once it is FINISHED or VOID, and counts it in the cup.
+//
+// A peer that was removed has none, and gets INVALID. Its player stays in the party, and is given the result by the others.
+SkidlineCode skidline_party_score(SkidlineParty party,
+                                  SkidlinePeer peer);
 
 // Leaves the party and frees it. That waits up to half a second for its goodbye to be heard. A race goes on.
 SkidlineCode skidline_party_free(SkidlineParty party);
@@ -1030,6 +1123,49 @@ SkidlineCode skidline_peer_stats_v3(SkidlinePeer peer, SkidlineStats *out);
 
 // Gives the summary, at any time.
 SkidlineCode skidline_peer_summary_v3(SkidlinePeer peer, SkidlineSummary *out);
+
+// Lets spectators watch through this peer, before its first refresh. They can learn its address, so one that hides that is refused.
+//
+// Give either the address of a `skidline serve` as the `introducer`, which gets through routers, or an "IP:PORT" to `listen` on.
+// Nothing goes out until it is `hold_back_ms` old, which is 2 minutes at most, or the race has its result.
+SkidlineCode skidline_feed_open(SkidlinePeer peer,
+                                const char *introducer,
+                                const char *listen,
+                                uint32_t hold_back_ms,
+                                SkidlineFeed *out);
+
+// Gives the link for spectators. It is empty once the race is done, and they have had some seconds to get its end.
+//
+// The last three arguments are those of skidline_peer_result_json.
+SkidlineCode skidline_feed_link(SkidlineFeed feed,
+                                char *text,
+                                size_t size,
+                                size_t *needed);
+
+// Stops it at once. Do that when its link is empty, or else as the next race begins, which needs the uplink.
+SkidlineCode skidline_feed_free(SkidlineFeed feed);
+
+// Begins to watch, from behind any router if the link names an introducer.
+SkidlineCode skidline_spectator_open_v3(const SkidlineSpectatorOptions *options,
+                                        SkidlineSpectator *out);
+
+// Takes in what has come, and runs the frames that are due. Call it once at each refresh of the display, until done.
+//
+// The game is called as a racer's is, but never with a guess.
+SkidlineCode skidline_spectator_refresh_v3(SkidlineSpectator spectator,
+                                           SkidlineSight *out);
+
+// Copies out what to draw, as skidline_peer_refresh does, once a refresh says `has_state`.
+SkidlineCode skidline_spectator_states(SkidlineSpectator spectator,
+                                       void *previous,
+                                       void *current,
+                                       size_t size);
+
+// Gives what the result proves, once the status is OVER.
+SkidlineCode skidline_spectator_result_v3(SkidlineSpectator spectator, SkidlineStatement *out);
+
+// Frees it at once.
+SkidlineCode skidline_spectator_free(SkidlineSpectator spectator);
 
 #ifdef __cplusplus
 }  // extern "C"

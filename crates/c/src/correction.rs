@@ -67,9 +67,8 @@ pub unsafe extern "C" fn skidline_peer_correction(
         usable(was.cast::<u8>(), "was").and(usable(is.cast::<u8>(), "is"))?;
         player.game().has_size(size)?;
         let Some(correction) = player.view().correction else { return Ok(NO_FRAME) };
-        for (to, state) in [(was, correction.was), (is, correction.is)] {
-            unsafe { to.cast::<u8>().copy_from_nonoverlapping(state.as_ptr().cast(), size) };
-        }
+        unsafe { correction.was.show(was, size) };
+        unsafe { correction.is.show(is, size) };
         Ok(correction.frame.0)
     };
     unsafe { fill(frame, || handles::with(peer, copy)) }

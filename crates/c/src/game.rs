@@ -1,11 +1,12 @@
-//! A game made of C callbacks, whose state is one flat block of bytes.
+//! A game made of C callbacks, whose state is a block of bytes.
 
 use std::ffi::{CStr, c_char, c_void};
 
 use skidline_sync::{self as sync, BadRanking, Details, Fields, Frame, Roster, Seat, Seats};
 
-use crate::boundary::{Code, Failure, guard, read};
+use crate::boundary::{Code, Failure, read};
 use crate::event::Event;
+use crate::state::State;
 
 /// The most seats a race can have.
 pub const MAX_SEATS: usize = 12;
@@ -37,6 +38,9 @@ pub struct Input {
 ///
 /// The state is copied, hashed and sent as it is. So it holds no pointers, its padding stays zero,
 /// and every platform in a race must lay it out alike. It is aligned to 16 bytes.
+///
+/// A state that grows, or holds pointers, needs `copy`, `discard`, `save` and `load` instead. Its block is then never moved, and is neither
+/// hashed nor sent. A call that copies out a state copies only the block, which is good until the next refresh, and must not be discarded.
 #[repr(C)]
 #[derive(Clone, Copy)]
 pub struct Game {
@@ -122,20 +126,45 @@ pub struct Game {
     /// Optional: with it, skidline_peer_free never blocks. While the race needs a peer that has been freed, its physics and any transport
     /// go on, on a thread of the library's. This is then called, on either thread, and is the last use of `user`. A join that fails does not call it.
     pub release: Option<unsafe extern "C" fn(user: *mut c_void)>,
+    /// Optional: what the game was made from, such as its seats, track and seed, in any form that you can read back. Peers start together
+    /// only if theirs are the same, and a spectator makes its game from it. Only the call that makes the peer reads it.
+    pub rules: *const c_char,
+    /// Optional, with the next three: makes `to`, which comes zeroed, a copy of `from` that shares nothing which `step` changes.
+    pub copy: Option<unsafe extern "C" fn(user: *mut c_void, to: *mut c_void, from: *const c_void)>,
+    /// Frees what a state owns. It is called once for each that `start`, `copy` or `load` has filled in, and before `release`.
+    pub discard: Option<unsafe extern "C" fn(user: *mut c_void, state: *mut c_void)>,
+    /// Writes the state as up to 64 MiB, and returns how many bytes that takes, even if there is no `room` for all. Equal states must give equal bytes.
+    pub save: Option<
+        unsafe extern "C" fn(
+            user: *mut c_void,
+            state: *const c_void,
+            bytes: *mut u8,
+            room: usize,
+        ) -> usize,
+    >,
+    /// The reverse, into a state that comes zeroed. If the bytes make no sense it returns false, and leaves nothing to discard.
+    pub load: Option<
+        unsafe extern "C" fn(
+            user: *mut c_void,
+            state: *mut c_void,
+            bytes: *const u8,
+            size: usize,
+        ) -> bool,
+    >,
 }
 
 // SAFETY: `user` is only handed back to the callbacks, on the thread that C chose to call from, or as `release` allows.
 unsafe impl Send for Game {}
 
-#[repr(C, align(16))]
-#[derive(Clone, Copy)]
-pub struct Block([u8; 16]);
-
 impl Game {
     pub unsafe fn checked(game: *const Game) -> Result<Game, Failure> {
         let game = unsafe { read(game, "game") }?;
+        let owning =
+            [game.copy.is_some(), game.discard.is_some(), game.save.is_some(), game.load.is_some()];
         let problem = if game.start.is_none() || game.step.is_none() || game.ranking.is_none() {
             "the game needs start, step and ranking"
+        } else if owning != [owning[0]; 4] {
+            "the game needs all of copy, discard, save and load, or none"
         } else if !(1..=sync::MAX_STATE_BYTES).contains(&game.state_size) {
             "state_size is not between 1 byte and 64 MiB"
         } else if !(1..=MAX_SEATS).contains(&game.seats) {
@@ -167,14 +196,10 @@ impl Game {
         }
         written.iter().filter_map(|&seat| Seat::new(seat.into())).collect()
     }
-
-    fn zeroed(&self) -> Vec<Block> {
-        vec![Block([0; _]); self.state_size.div_ceil(size_of::<Block>())]
-    }
 }
 
 /// Appends what `write` gives, which returns how many items it has. It is asked again if it had no `room` to spare.
-fn list<T: Copy + Default>(
+pub fn list<T: Copy + Default>(
     items: &mut Vec<T>,
     room: usize,
     write: impl Fn(*mut T, usize) -> usize,
@@ -192,6 +217,11 @@ fn list<T: Copy + Default>(
     items.truncate(first + count);
 }
 
+unsafe fn text_or_empty(text: *const c_char) -> String {
+    let text = (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) });
+    text.unwrap_or_default().to_string_lossy().into()
+}
+
 fn flatten(inputs: &[Option<u64>]) -> [Input; MAX_SEATS] {
     let input = |seat| inputs.get(seat).copied().flatten();
     std::array::from_fn(|at| Input { bits: input(at).unwrap_or(0), counts: input(at).is_some() })
@@ -199,48 +229,46 @@ fn flatten(inputs: &[Option<u64>]) -> [Input; MAX_SEATS] {
 
 // SAFETY, throughout: a state has `state_size` bytes or more, and an array has `MAX_SEATS` items.
 impl sync::Game for Game {
-    type State = Vec<Block>;
+    type State = State;
     type Input = u64;
 
     fn build(&self) -> String {
-        let build = (!self.build.is_null()).then(|| unsafe { CStr::from_ptr(self.build) });
-        build.unwrap_or_default().to_string_lossy().into()
+        unsafe { text_or_empty(self.build) }
+    }
+
+    fn rules(&self) -> String {
+        unsafe { text_or_empty(self.rules) }
     }
 
     fn buttons(&self) -> u64 {
         self.buttons
     }
 
-    fn start(&mut self) -> Vec<Block> {
-        let mut state = self.zeroed();
-        unsafe { self.start.expect("checked")(self.user, state.as_mut_ptr().cast()) };
-        state
-    }
-
-    fn step(&mut self, state: &mut Vec<Block>, frame: Frame, inputs: &[Option<u64>]) {
-        let (step, inputs) = (self.step.expect("checked"), flatten(inputs));
-        unsafe { step(self.user, state.as_mut_ptr().cast(), frame.0, inputs.as_ptr()) };
-    }
-
-    fn save(&self, state: &Vec<Block>, out: &mut Vec<u8>) {
-        out.extend(unsafe {
-            std::slice::from_raw_parts(state.as_ptr().cast::<u8>(), self.state_size)
-        });
-    }
-
-    fn load(&self, bytes: &[u8]) -> Option<Vec<Block>> {
-        let mut state = self.zeroed();
-        for (block, bytes) in state.iter_mut().zip(bytes.chunks(size_of::<Block>())) {
-            block.0[..bytes.len()].copy_from_slice(bytes);
-        }
-        (bytes.len() == self.state_size).then_some(state)
-    }
-
-    fn describe(&self, state: &Vec<Block>, fields: &mut Fields) {
-        let Some(describe) = self.describe else { return };
-        let write = |text: *mut u8, size| unsafe {
-            describe(self.user, state.as_ptr().cast(), text.cast(), size)
+    fn start(&mut self) -> State {
+        let start = |state| {
+            unsafe { self.start.expect("checked")(self.user, state) };
+            true
         };
+        State::filled(self, start).expect("a start can't fail")
+    }
+
+    fn step(&mut self, state: &mut State, frame: Frame, inputs: &[Option<u64>]) {
+        let (step, inputs) = (self.step.expect("checked"), flatten(inputs));
+        unsafe { step(self.user, state.as_mut_ptr(), frame.0, inputs.as_ptr()) };
+    }
+
+    fn save(&self, state: &State, out: &mut Vec<u8>) {
+        state.save(self, out);
+    }
+
+    fn load(&self, bytes: &[u8]) -> Option<State> {
+        State::load(self, bytes)
+    }
+
+    fn describe(&self, state: &State, fields: &mut Fields) {
+        let Some(describe) = self.describe else { return };
+        let write =
+            |text: *mut u8, size| unsafe { describe(self.user, state.as_ptr(), text.cast(), size) };
         let mut text = Vec::new();
         list(&mut text, 1 << 16, write);
         for line in String::from_utf8_lossy(&text).lines() {
@@ -249,28 +277,26 @@ impl sync::Game for Game {
         }
     }
 
-    fn effects(&self, state: &Vec<Block>, ids: &mut Vec<u64>) {
+    fn effects(&self, state: &State, ids: &mut Vec<u64>) {
         if let Some(effects) = self.effects {
-            list(ids, 64, |ids, room| unsafe {
-                effects(self.user, state.as_ptr().cast(), ids, room)
-            });
+            list(ids, 64, |ids, room| unsafe { effects(self.user, state.as_ptr(), ids, room) });
         }
     }
 
-    fn ranking(&self, state: &Vec<Block>) -> Option<Vec<Seat>> {
+    fn ranking(&self, state: &State) -> Option<Vec<Seat>> {
         let (ranking, mut seats) = (self.ranking.expect("checked"), [UNWRITTEN; MAX_SEATS]);
-        unsafe { ranking(self.user, state.as_ptr().cast(), seats.as_mut_ptr()) }
+        unsafe { ranking(self.user, state.as_ptr(), seats.as_mut_ptr()) }
             .then(|| self.ranked("ranking", seats))
     }
 
-    fn details(&self, state: &Vec<Block>) -> Details {
+    fn details(&self, state: &State) -> Details {
         let Some(details) = self.details else { return Details::default() };
         let (mut tied, mut teams, mut payload) =
             ([0u8; MAX_SEATS], [NO_TEAM; MAX_SEATS], [0; MAX_PAYLOAD]);
         let size = unsafe {
             details(
                 self.user,
-                state.as_ptr().cast(),
+                state.as_ptr(),
                 tied.as_mut_ptr().cast(),
                 teams.as_mut_ptr(),
                 payload.as_mut_ptr(),
@@ -284,21 +310,21 @@ impl sync::Game for Game {
         }
     }
 
-    fn standings(&self, state: &Vec<Block>) -> Vec<Seat> {
+    fn standings(&self, state: &State) -> Vec<Seat> {
         let Some(standings) = self.standings else { return Vec::new() };
         let mut seats = [UNWRITTEN; MAX_SEATS];
-        unsafe { standings(self.user, state.as_ptr().cast(), seats.as_mut_ptr()) };
+        unsafe { standings(self.user, state.as_ptr(), seats.as_mut_ptr()) };
         self.ranked("standings", seats)
     }
 
-    fn finished_at(&self, state: &Vec<Block>, seat: Seat) -> Option<Frame> {
-        let frame = unsafe { self.finished_at?(self.user, state.as_ptr().cast(), seat.into()) };
+    fn finished_at(&self, state: &State, seat: Seat) -> Option<Frame> {
+        let frame = unsafe { self.finished_at?(self.user, state.as_ptr(), seat.into()) };
         (frame > NO_FRAME).then_some(Frame(frame))
     }
 
-    fn settled(&mut self, frame: Frame, inputs: &[Option<u64>], state: &Vec<Block>) {
+    fn settled(&mut self, frame: Frame, inputs: &[Option<u64>], state: &State) {
         if let Some(settled) = self.settled {
-            unsafe { settled(self.user, state.as_ptr().cast(), frame.0, flatten(inputs).as_ptr()) };
+            unsafe { settled(self.user, state.as_ptr(), frame.0, flatten(inputs).as_ptr()) };
         }
     }
 
@@ -307,23 +333,4 @@ impl sync::Game for Game {
             Event::all_of(&event).iter().for_each(|event| unsafe { notice(self.user, event) });
         }
     }
-}
-
-/// Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
-///
-/// If a frame comes out differently, the code is INVALID and the error names the frame, and the field or byte.
-#[unsafe(export_name = "skidline_check_determinism_v3")]
-pub unsafe extern "C" fn skidline_check_determinism(
-    game: *const Game,
-    frames: u32,
-    input: Option<unsafe extern "C" fn(user: *mut c_void, frame: i32, seat: u8) -> u64>,
-) -> Code {
-    guard(|| {
-        let mut game = unsafe { Game::checked(game) }?;
-        let input = input.ok_or_else(|| Code::BadArgument.of("input is null"))?;
-        let Game { user, seats, .. } = game;
-        let input = |frame: Frame, seat: Seat| Some(unsafe { input(user, frame.0, seat.into()) });
-        let checked = sync::check_determinism(&mut game, seats, frames, input);
-        checked.map(drop).map_err(|found| Code::Invalid.of(found))
-    })
 }

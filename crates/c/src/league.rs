@@ -18,6 +18,7 @@ pub type League = u64;
 
 struct Membership {
     member: Member,
+    is_hidden: bool,
     /// That of the race of the last call, once it has been started.
     peer: Option<Peer>,
 }
@@ -208,7 +209,7 @@ pub unsafe extern "C" fn skidline_league_open(
             trace: given.trace,
         };
         let member = Member::open(options).map_err(|it| Code::Io.of(it))?;
-        Ok(LEAGUES.insert(Membership { member, peer: None }))
+        Ok(LEAGUES.insert(Membership { member, is_hidden: given.hide_address, peer: None }))
     };
     unsafe { fill(out, open) }
 }
@@ -324,7 +325,9 @@ pub unsafe extern "C" fn skidline_league_race(
             true => race.config(),
             false => unsafe { read(config, "config") }?.try_into()?,
         };
-        let peer = handles::insert(race.start(game, config)?);
+        let player = race.start(game, config)?;
+        let key = it.member.key().expect("one who is called has a key").clone();
+        let peer = handles::insert(player, key, it.is_hidden);
         Ok(*it.peer.insert(peer))
     };
     unsafe { fill(out, || LEAGUES.with(league, start)) }

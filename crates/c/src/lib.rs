@@ -11,6 +11,7 @@ compile_error!("panics are caught at the boundary, so they must unwind");
 
 mod abandonment;
 mod boundary;
+mod check;
 mod correction;
 mod desync;
 mod event;
@@ -26,6 +27,8 @@ mod peer;
 mod proof;
 mod race;
 mod result;
+mod state;
 mod stats;
 mod summary;
 mod transport;
+mod watch;

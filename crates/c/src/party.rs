@@ -33,7 +33,8 @@ pub const NO_PLACE: u8 = 255;
 
 struct Membership {
     party: party::Party,
-    key: sync::PublicKey,
+    key: sync::SecretKey,
+    is_hidden: bool,
     trace: bool,
 }
 
@@ -200,16 +201,22 @@ pub unsafe extern "C" fn skidline_party_host(
             return Err(Code::BadArgument.of("a transport needs a closed party, which all join"));
         }
         let (launch, options) = unsafe { given.launch() }?;
-        let key = launch.key().public();
+        let key = launch.key().clone();
         let party = if given.introducer.is_null() {
             let udp = unsafe { given.udp(&launch) }?;
             party::Party::host(launch, options, udp)
         } else {
-            let invitation = Invitation::open(random().0, Contact { key, address: Vec::new() });
+            let invitation =
+                Invitation::open(random().0, Contact { key: key.public(), address: Vec::new() });
             let ice = unsafe { given.ice(&launch, &invitation) }?;
             party::Party::found(launch, invitation, options, ice)
         };
-        Ok(PARTIES.insert(Membership { party: party?, key, trace: given.trace }))
+        Ok(PARTIES.insert(Membership {
+            party: party?,
+            key,
+            is_hidden: given.hide_address,
+            trace: given.trace,
+        }))
     };
     unsafe { fill(out, host) }
 }
@@ -225,7 +232,7 @@ pub unsafe extern "C" fn skidline_party_join(
         let given = unsafe { read(options, "options") }?;
         let invitation: Invitation = unsafe { text(invitation, "invitation") }?.parse()?;
         let (launch, options) = unsafe { given.launch() }?;
-        let key = launch.key().public();
+        let key = launch.key().clone();
         let party = if !given.introducer.is_null() {
             let ice = unsafe { given.ice(&launch, &invitation) }?;
             party::Party::join(launch, &invitation, options, ice)
@@ -236,7 +243,12 @@ pub unsafe extern "C" fn skidline_party_join(
             let own = OverTransport::new(unsafe { Polled::checked(given.transport) }?, &invitation);
             party::Party::join(launch, &invitation, options, own)
         };
-        Ok(PARTIES.insert(Membership { party: party?, key, trace: given.trace }))
+        Ok(PARTIES.insert(Membership {
+            party: party?,
+            key,
+            is_hidden: given.hide_address,
+            trace: given.trace,
+        }))
     };
     unsafe { fill(out, join) }
 }
@@ -348,16 +360,18 @@ pub unsafe extern "C" fn skidline_party_race(
     one_thread: bool,
     out: *mut Peer,
 ) -> Code {
-    let race = |Membership { party, trace, .. }: &mut Membership| {
+    let race = |Membership { party, key, is_hidden, trace }: &mut Membership| {
         let (game, data) = unsafe { (Game::checked(game)?, data_folder(data_path, *trace)?) };
         game.fits(&party.last_start().ok_or(Error::NoRace)?.roster())?;
         let threads = if one_thread { Threads::One } else { Threads::Two };
-        Ok(handles::insert(party.race(game, data, threads)?))
+        Ok(handles::insert(party.race(game, data, threads)?, key.clone(), *is_hidden))
     };
     unsafe { fill(out, || PARTIES.with(party, race)) }
 }
 
-/// Verifies the result that the race's peer has, and counts it in the cup.
+/// Verifies the result that the race's peer has once it is FINISHED or VOID, and counts it in the cup.
+///
+/// A peer that was removed has none, and gets INVALID. Its player stays in the party, and is given the result by the others.
 #[unsafe(no_mangle)]
 pub extern "C" fn skidline_party_score(party: Party, peer: Peer) -> Code {
     act(party, |party| handles::with(peer, |player| Ok(party.score(result(player)?)?)))

@@ -22,7 +22,7 @@ pub struct Summary {
     pub dropped_inputs: u32,
     /// Of a thousand datagrams to this player, how many were lost.
     pub loss_per_mille: u32,
-    /// How many seats' inputs other players had to pass on, at some time.
+    /// How many seats it heard through other players or a TURN relay, at some time in the race.
     pub relayed_links: u32,
     /// How often this player dropped out, and loaded a state to come back.
     pub rejoins: u32,

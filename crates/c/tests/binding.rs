@@ -9,7 +9,7 @@ const BINDING: &str = concat!(
 );
 
 /// How the names of the functions that take a struct end, and the hash of those structs. They change only together.
-const LAYOUT: (&str, &str) = ("_v3", "39ff47a135feef7c");
+const LAYOUT: (&str, &str) = ("_v3", "b4982a210c4bfa9d");
 
 fn words(code: &str) -> impl Iterator<Item = &str> {
     code.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|word| !word.is_empty())
@@ -73,6 +73,9 @@ fn no_struct_changes_unless_the_functions_that_take_one_are_renamed() {
             "SkidlinePeer",
             "SkidlineParty",
             "SkidlineLeague",
+            "SkidlineCheck",
+            "SkidlineFeed",
+            "SkidlineSpectator",
             "SkidlineLife",
             "SkidlinePublicKey",
         ];

@@ -608,3 +608,47 @@ fn c_and_c_sharp_race_a_cup_together_and_alone() {
     assert!(corrections.iter().sum::<u32>() > 0);
     cup(folder, "alone", &mut [sharp()]);
 }
+
+#[test]
+#[ignore = "needs a C compiler and Mono"]
+fn in_c_and_c_sharp_only_the_paced_check_finds_what_an_engine_puts_off() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = compile("examples/snakes.c", "libskidline_c.a", folder.path());
+    let (c, sharp) = (|| Command::new(&program), compile_sharp("csharp/Snakes.cs", folder.path()));
+    for (mut sound, mut lagging) in [(c(), c()), (sharp(), sharp())] {
+        run(sound.arg("check"));
+        let output = lagging.args(["check", "lag"]).current_dir(&folder).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stdout), "it passes in one call\n");
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(said.contains("frame 30 differs after a frame of the engine's own"), "{said}");
+    }
+}
+
+#[test]
+#[ignore = "needs a C compiler and Mono"]
+fn each_watches_the_others_state_grow_over_udp_and_through_an_introducer() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = compile("examples/snakes.c", "libskidline_c.a", folder.path());
+    let (c, sharp) = (|| Command::new(&program), compile_sharp("csharp/Snakes.cs", folder.path()));
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let introducer = ("INTRODUCER", format!("http://{}", listener.local_addr().unwrap()));
+    std::thread::spawn(|| skidline_webrtc::Introducer::default().serve(listener));
+    let start = |command: &mut Command| {
+        let mut child = command.current_dir(&folder).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        Rower { child, life: Life::default(), lines }
+    };
+    let pairs = [(c(), sharp()), (sharp(), c()), (c(), sharp()), (sharp(), c())];
+    let pairs = pairs.into_iter().enumerate().map(|(at, (mut racer, mut spectator))| {
+        racer.args(["race", &at.to_string()]).envs((at >= 2).then(|| introducer.clone()));
+        let mut racer = start(&mut racer);
+        let link = racer.lines.next().unwrap().unwrap();
+        assert_eq!(link.contains("room="), at >= 2, "{link}");
+        [racer, start(spectator.args(["watch", &link]))]
+    });
+    for pair in Vec::from_iter(pairs) {
+        let [raced, watched] = pair.map(Rower::said);
+        assert!(raced.starts_with("verified: ") && raced.ends_with(", 240 joints\n"), "{raced}");
+        assert_eq!(watched, raced);
+    }
+}

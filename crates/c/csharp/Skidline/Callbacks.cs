@@ -3,6 +3,7 @@
 
 using System;
 using System.Collections.Generic;
+using System.IO;
 using System.Runtime.ExceptionServices;
 using System.Runtime.InteropServices;
 using System.Threading;
@@ -30,6 +31,8 @@ namespace Skidline
         [UnmanagedFunctionPointer(C)] delegate ulong InputCall(IntPtr user, int frame, byte seat);
         [UnmanagedFunctionPointer(C)] delegate void SendCall(IntPtr user, byte seat, void* bytes, UIntPtr size);
         [UnmanagedFunctionPointer(C)] delegate UIntPtr ReceiveCall(IntPtr user, void* bytes);
+        [UnmanagedFunctionPointer(C)] delegate byte LoadCall(IntPtr user, void* state, void* bytes, UIntPtr size);
+        [UnmanagedFunctionPointer(C)] delegate byte MakeCall(IntPtr user, byte* rules, Native.Game* game);
 
         static readonly Native.Game GameTable = new Native.Game
         {
@@ -47,11 +50,14 @@ namespace Skidline
         };
         static readonly IntPtr SendPointer = Pointer<SendCall>(Send), ReceivePointer = Pointer<ReceiveCall>(Receive);
         public static readonly IntPtr InputPointer = Pointer<InputCall>(Input);
+        static readonly IntPtr CopyPointer = Pointer<StandingsCall>(Copy), DiscardPointer = Pointer<StartCall>(Discard);
+        static readonly IntPtr SavePointer = Pointer<ListCall>(Save), LoadPointer = Pointer<LoadCall>(Load), MakePointer = Pointer<MakeCall>(Make);
 
         readonly Game game;
         // Read once, since the library's buffers have the sizes that it was told.
         readonly int size, seats;
         readonly List<ulong> effects = new List<ulong>();
+        readonly MemoryStream saved = new MemoryStream();
         GCHandle self;
         // A party's race goes on using its transport, even if the party is disposed of first.
         readonly Callbacks lender;
@@ -61,6 +67,7 @@ namespace Skidline
 
         public ITransport Transport;
         public Func<int, int, ulong> Inputs;
+        public Func<string, Callbacks> Maker;
 
         public bool HasThrown => Volatile.Read(ref thrown) != null;
         public bool IsSpoiled => isSpoiled;
@@ -119,11 +126,21 @@ namespace Skidline
             native.StateSize = (UIntPtr)size;
             native.Seats = (UIntPtr)seats;
             native.Buttons = game.Buttons;
+            if (game is IOwner)
+            {
+                native.Copy = CopyPointer;
+                native.Discard = DiscardPointer;
+                native.Save = SavePointer;
+                native.Load = LoadPointer;
+            }
             return native;
         }
 
         public Native.Transport NativeTransport() =>
             new Native.Transport { User = GCHandle.ToIntPtr(self), Send = SendPointer, Receive = ReceivePointer };
+
+        public Native.SpectatorOptions NativeSpectator(byte* link, bool feedsNobody) =>
+            new Native.SpectatorOptions { Link = link, User = GCHandle.ToIntPtr(self), MakeGame = MakePointer, FeedsNobody = Native.Flag(feedsNobody) };
 
         /// <summary>Throws what a callback threw, or else the library's own error.</summary>
         public void Check(Code code)
@@ -271,6 +288,60 @@ namespace Skidline
             var it = Of(user);
             try { it.game.Notice(*news); }
             catch (Exception error) { it.Keep(error); }
+        }
+
+        [MonoPInvokeCallback(typeof(StandingsCall))]
+        static void Copy(IntPtr user, void* to, void* from)
+        {
+            var it = Of(user);
+            try { ((IOwner)it.game).Copy(it.State(to), it.State(from)); }
+            catch (Exception error) { it.Spoil(error); }
+        }
+
+        [MonoPInvokeCallback(typeof(StartCall))]
+        static void Discard(IntPtr user, void* state)
+        {
+            var it = Of(user);
+            ((IOwner)it.game).Discard(it.State(state));
+        }
+
+        [MonoPInvokeCallback(typeof(ListCall))]
+        static UIntPtr Save(IntPtr user, void* state, void* bytes, UIntPtr room)
+        {
+            var it = Of(user);
+            try
+            {
+                it.saved.SetLength(0);
+                ((IOwner)it.game).Save(it.State(state), it.saved);
+                new ReadOnlySpan<byte>(it.saved.GetBuffer(), 0, (int)it.saved.Length).TryCopyTo(new Span<byte>(bytes, (int)room));
+                return (UIntPtr)it.saved.Length;
+            }
+            catch (Exception error) { it.Spoil(error); }
+            // No state is this long, so nothing is signed.
+            return (UIntPtr)uint.MaxValue;
+        }
+
+        [MonoPInvokeCallback(typeof(LoadCall))]
+        static byte Load(IntPtr user, void* state, void* bytes, UIntPtr size)
+        {
+            var it = Of(user);
+            try { return Native.Flag(((IOwner)it.game).Load(it.State(state), new ReadOnlySpan<byte>(bytes, (int)size))); }
+            catch (Exception error) { it.Spoil(error); }
+            return 0;
+        }
+
+        [MonoPInvokeCallback(typeof(MakeCall))]
+        static byte Make(IntPtr user, byte* rules, Native.Game* game)
+        {
+            var it = Of(user);
+            try
+            {
+                var made = it.Maker(Native.Text(rules));
+                if (made != null) *game = made.NativeGame();
+                return Native.Flag(made != null);
+            }
+            catch (Exception error) { it.Keep(error); }
+            return 0;
         }
 
         [MonoPInvokeCallback(typeof(InputCall))]

@@ -5,7 +5,7 @@ namespace Skidline
 {
     /// <summary>
     /// A deterministic game, as SkidlineGame in skidline.h. Its state is one flat block of bytes: see it as your own
-    /// structs with MemoryMarshal.Cast. Its methods run on the thread that calls the library.
+    /// structs with MemoryMarshal.Cast, or derive from Game&lt;TState&gt;. Its methods run on the thread that calls the library.
     /// </summary>
     public abstract class Game
     {
@@ -18,6 +18,9 @@ namespace Skidline
 
         /// <summary>The name of this build, which must be the roster's "build" if it has one.</summary>
         public virtual string Build => null;
+
+        /// <summary>What the game was made from. Peers start together only if theirs are the same, and a Spectator makes its game from it.</summary>
+        public virtual string Rules => null;
 
         /// <summary>
         /// With it, Peer.Dispose never blocks: while the race needs the peer, its physics and any transport go on, on another thread.

@@ -33,6 +33,11 @@ namespace Skidline
             public IntPtr Describe;
             public IntPtr Effects;
             public IntPtr Release;
+            public byte* Rules;
+            public IntPtr Copy;
+            public IntPtr Discard;
+            public IntPtr Save;
+            public IntPtr Load;
         }
 
         public struct Transport
@@ -93,6 +98,14 @@ namespace Skidline
             public byte* FriendsCode;
             public byte Friends;
             public byte GoesFar;
+        }
+
+        public struct SpectatorOptions
+        {
+            public byte* Link;
+            public IntPtr User;
+            public IntPtr MakeGame;
+            public byte FeedsNobody;
         }
 
         /// <summary>An array of C strings, until it is disposed of.</summary>
@@ -199,6 +212,30 @@ namespace Skidline
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_free(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_abandon(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_leavers_wait();
+
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_check_start_v3")]
+        public static extern Code skidline_check_start(Game* game, uint frames, IntPtr input, out ulong check);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_check_poll(ulong check, byte* state, UIntPtr size, out byte passed);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_check_free(ulong check);
+
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_feed_open(ulong peer, byte[] introducer, byte[] listen, uint holdBackMs, out ulong feed);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_feed_link(ulong feed, byte* text, UIntPtr size, out UIntPtr needed);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_feed_free(ulong feed);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_spectator_open_v3")]
+        public static extern Code skidline_spectator_open(SpectatorOptions* options, out ulong spectator);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_spectator_refresh_v3")]
+        public static extern Code skidline_spectator_refresh(ulong spectator, out Sight sight);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_spectator_states(ulong spectator, byte* previous, byte* current, UIntPtr size);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_spectator_result_v3")]
+        public static extern Code skidline_spectator_result(ulong spectator, out Statement statement);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_spectator_free(ulong spectator);
 
         [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_host_v3")]
         public static extern Code skidline_party_host(PartyOptions* options, out ulong party);

@@ -139,7 +139,7 @@ namespace Skidline
             new Peer(game, null, callbacks, (Native.Game* its, Native.Transport* none, out ulong peer) =>
                 Native.skidline_party_race(handle, its, Native.Utf8(dataPath), Native.Flag(oneThread), out peer));
 
-        /// <summary>Verifies the result that the race's peer has, and counts it in the cup.</summary>
+        /// <summary>Verifies the result that the race's peer has once it is Finished or Void, and counts it in the cup. One that was removed has none.</summary>
         public void Score(Peer peer) => Native.Check(Native.skidline_party_score(handle, peer.Handle));
 
         /// <summary>Everyone who has a place in the cup, the leader first.</summary>

@@ -52,12 +52,15 @@ namespace Skidline
         public byte Members;
         public byte CupRaced;
         public byte CupRaces;
+        byte isCupOver;
         ushort settingsSize;
         fixed byte settings[2048];
 
         public bool IsHost => isHost != 0;
 
         public bool CanStartWithAll => canStartWithAll != 0;
+
+        public bool IsCupOver => isCupOver != 0;
 
         public byte[] Settings { get { fixed (byte* it = settings) return Native.Bytes(it, settingsSize); } }
     }

@@ -47,9 +47,10 @@ namespace Skidline
             {
                 var native = callbacks.NativeGame();
                 var own = callbacks.NativeTransport();
-                fixed (byte* build = Native.Utf8(game.Build))
+                fixed (byte* build = Native.Utf8(game.Build), rules = Native.Utf8(game.Rules))
                 {
                     native.Build = build;
+                    native.Rules = rules;
                     callbacks.Check(join(&native, transport == null ? null : &own, out handle));
                 }
                 Native.Check(Native.skidline_peer_seat(handle, out var seat));

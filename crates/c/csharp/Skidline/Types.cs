@@ -61,6 +61,17 @@ namespace Skidline
         [MarshalAs(UnmanagedType.U1)] public bool Abandoned;
     }
 
+    public enum WatchStatus { Searching, Waiting, Watching, Over, Lost, OtherGame }
+
+    public struct Sight
+    {
+        public WatchStatus Status;
+        public int Frame;
+        public float Fraction;
+        [MarshalAs(UnmanagedType.U1)] public bool HasState;
+        [MarshalAs(UnmanagedType.U1)] public bool Done;
+    }
+
     public enum Stage { Predicted, Confirmed, Cancelled }
 
     public struct Effect

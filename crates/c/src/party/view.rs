@@ -101,6 +101,8 @@ pub struct Overview {
     /// How many of the cup's races have begun.
     pub cup_raced: u8,
     pub cup_races: u8,
+    /// The last of them has ended for every member, and all have the same results. A cheater can keep this false.
+    pub is_cup_over: bool,
     pub settings_size: u16,
     pub settings: [u8; MAX_MESSAGE],
 }
@@ -211,6 +213,7 @@ pub unsafe extern "C" fn skidline_party_overview(party: Party, out: *mut Overvie
             can_start_with_all: party.can_start_with_all(),
             cup_raced: cup.raced,
             cup_races: cup.races,
+            is_cup_over: party.is_cup_over(),
             settings_size: settings.len() as u16,
             settings: padded(settings, 0),
         })
@@ -269,7 +272,7 @@ pub unsafe extern "C" fn skidline_party_last_start(party: Party, out: *mut Start
             number: call.number,
             seed: start.seed(),
             seats: call.seats.len() as u8,
-            seat: start.roster().seat_of(&it.key).ok_or(Error::NoRace)?.into(),
+            seat: start.roster().seat_of(&it.key.public()).ok_or(Error::NoRace)?.into(),
             input_delay: start.config(sync::Config::default()).input_delay,
             settings_size: call.settings.len() as u16,
             settings: padded(call.settings.iter().copied(), 0),
