@@ -86,6 +86,12 @@ impl<I: RollbackInput> RollbackGame<I> {
         }
     }
 
+    /// The same game for another number of seats, as a spectator learns that only from the rules.
+    pub fn with_seats(self, seats: usize) -> Self {
+        self.constants.set(Players(Seats::first(seats)));
+        RollbackGame { seats: Seats::first(seats), ..self }
+    }
+
     /// Gives this game's rollback schedules a resource that never changes, such as the choice of a level.
     pub fn with_constant<R: Resource>(self, resource: R) -> Self {
         let is_state = self.simulation.lock().is_registered::<R>();

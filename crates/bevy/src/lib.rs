@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 #![deny(missing_docs)]
 
+mod check;
 mod constants;
 mod effects;
 mod game;
@@ -14,12 +15,14 @@ mod session;
 mod simulation;
 mod snapshot;
 mod vacate;
+mod watch;
 
 use std::marker::PhantomData;
 
 use bevy_app::{App, Last, MainScheduleOrder, Plugin, RunFixedMainLoop, RunFixedMainLoopSystems};
 use bevy_ecs::prelude::*;
 
+pub use check::DeterminismCheck;
 pub use effects::Effect;
 pub use game::{PlayerInputs, Players, RollbackGame, RollbackInput, SessionEvent};
 #[cfg(feature = "league")]
@@ -30,6 +33,7 @@ pub use scoreboard::Scoreboard;
 pub use session::{Leavers, LocalInput, ReadInputs, Session};
 pub use simulation::{RollbackFrame, RollbackSchedule, RollbackStartup};
 pub use snapshot::{RollbackId, Saved, Snapshot};
+pub use watch::Watching;
 
 /// Refreshes the [`Session`] resource, if there is one, once in each update of the app, and leaves its race
 /// politely before the app exits.
@@ -39,7 +43,13 @@ pub struct SkidlinePlugin<I>(PhantomData<I>);
 impl<I: RollbackInput> Plugin for SkidlinePlugin<I> {
     fn build(&self, app: &mut App) {
         // Where Bevy's own fixed steps run: after all that reads devices, and before `Update`.
-        let refresh = (party::poll, session::refresh::<I>, party::score::<I>)
+        let refresh = (
+            party::poll,
+            check::poll::<I>,
+            watch::refresh::<I>,
+            session::refresh::<I>,
+            party::score::<I>,
+        )
             .chain()
             .in_set(RunFixedMainLoopSystems::FixedMainLoop);
         app.init_schedule(ReadInputs)

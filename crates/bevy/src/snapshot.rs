@@ -2,6 +2,7 @@
 
 use std::any::{Any, type_name};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bevy_ecs::prelude::*;
 use serde::de::DeserializeOwned;
@@ -255,6 +256,22 @@ fn entities(world: &mut World) -> BTreeMap<RollbackId, Entity> {
     let archetypes = world.archetypes().iter().filter(|it| it.contains(named));
     let all = archetypes.flat_map(|it| it.entities()).map(|it| it.id());
     all.filter_map(|entity| Some((*world.get(entity)?, entity))).collect()
+}
+
+/// The state that a system has put in the app's world, if any.
+#[derive(Default)]
+pub struct Shown(Option<Arc<Snapshot>>);
+
+impl Shown {
+    pub fn show(&mut self, state: Option<Arc<Snapshot>>, world: &mut World) {
+        match (&self.0, &state) {
+            (Some(was), Some(is)) if Arc::ptr_eq(was, is) => {}
+            (_, Some(state)) => state.restore(world),
+            (Some(_), None) => despawn_all_but(&[], world),
+            (None, None) => {}
+        }
+        self.0 = state;
+    }
 }
 
 /// Despawns every entity of the state that is not in `kept`, which is sorted.
