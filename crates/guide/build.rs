@@ -15,10 +15,16 @@ fn main() -> io::Result<()> {
     fs::write(out.join("webrtc.rs"), borrowed(3) + &webrtc[0])?;
     fs::write(out.join("page.rs"), borrowed(2) + &webrtc[1])?;
     fs::write(out.join("iroh.rs"), borrowed(3) + &blocks("../iroh/README.md")?[0])?;
-    fs::write(out.join("watched.rs"), borrowed(3) + &blocks("../../docs/watching.md")?[0])?;
+    let watching = blocks("../../docs/watching.md")?;
+    fs::write(out.join("watched.rs"), borrowed(3) + &watching[0])?;
+    fs::write(out.join("on_air.rs"), borrowed(3) + &watching[1])?;
     let party = blocks("../../docs/party.md")?;
     fs::write(out.join("party.rs"), borrowed(2) + &party[..2].concat())?;
-    fs::write(out.join("party_page.rs"), borrowed(2) + &party[2])?;
+    fs::write(out.join("party_page.rs"), borrowed(2) + &party[3])?;
+    // A test has one player quit the last race, and so end it as a removed player does: with no result.
+    let quit = r#"if std::env::var("QUITTER").is_ok_and(|it| it == character) && party.cup().raced == 4 && player.view().frame.0 > 10 { player.leave() }"#;
+    let play = insert(&party[0], "if let Some(player) = &mut racing", quit);
+    fs::write(out.join("party_ice.rs"), borrowed(2) + &play + &party[2])?;
     let hiding = blocks("../../docs/responsive.md")?;
     let game = insert(&guide[..2].concat(), "impl Game for", &hiding[0]);
     let race = guide[3].replace("Config::default()", "Config::responsive()");
@@ -32,6 +38,8 @@ fn main() -> io::Result<()> {
     let desync = blocks("../../docs/desyncs.md")?;
     let with_bug = insert(&insert(&renamed, "impl Game for", &desync[0]), "fn step(", &desync[1]);
     fs::write(out.join("desync.rs"), with_bug + &desync[2])?;
+    let paced = blocks("../../docs/engines.md")?;
+    fs::write(out.join("paced.rs"), insert(&renamed, "fn step(", &paced[0]) + &paced[1])?;
     fs::write(out.join("unranked.rs"), &renamed)?;
     fs::write(out.join("member.rs"), renamed + &ranked.concat())?;
     fs::write(out.join("readme.rs"), blocks("../../README.md")?.concat())?;

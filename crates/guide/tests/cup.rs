@@ -3,8 +3,11 @@
 use std::process::Command;
 
 fn race_a_cup(players: usize) {
-    let (folder, mut cup) =
-        (tempfile::tempdir().unwrap(), Command::new(env!("CARGO_BIN_EXE_coins-cup")));
+    race(&mut Command::new(env!("CARGO_BIN_EXE_coins-cup")), players);
+}
+
+fn race(cup: &mut Command, players: usize) {
+    let folder = tempfile::tempdir().unwrap();
     let output = cup.arg(players.to_string()).current_dir(folder.path()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let said = String::from_utf8(output.stdout).unwrap();
@@ -24,4 +27,9 @@ fn three_race_a_cup() {
 #[test]
 fn so_does_one_alone() {
     race_a_cup(1);
+}
+
+#[test]
+fn so_do_three_over_ice_and_one_who_ends_the_last_race_with_no_result_has_the_whole_cup() {
+    race(Command::new(env!("CARGO_BIN_EXE_coins-cup-ice")).env("QUITTER", "kart-2"), 3);
 }

@@ -35,6 +35,28 @@ fn with_no_input_delay_each_final_coin_is_confirmed_and_every_other_is_cancelled
     assert_eq!((confirmed, predicted), (dings, dings + cancelled));
 }
 
+#[test]
+fn a_spectator_that_meets_the_racers_at_an_introducer_verifies_their_result() {
+    let mut program = Command::new(env!("CARGO_BIN_EXE_coins-on-air"));
+    let folder = tempfile::tempdir().unwrap();
+    let output = program.current_dir(&folder).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let said = String::from_utf8(output.stdout).unwrap();
+    let outcomes =
+        Vec::from_iter(said.lines().filter_map(|it| Some(it.split_once(" verified ")?.1)));
+    assert!(said.contains("the spectator verified Finished"), "{said}");
+    assert_eq!(outcomes, [outcomes[0]; 4]);
+}
+
+#[test]
+fn only_the_paced_check_finds_what_the_engine_puts_off() {
+    let said = Command::new(env!("CARGO_BIN_EXE_coins-paced")).output().unwrap().stdout;
+    let said = String::from_utf8(said).unwrap();
+    let [at_once, paced] = Vec::from_iter(said.lines())[..] else { panic!("{said}") };
+    assert!(at_once.starts_with("in one call: Ok("), "{said}");
+    assert!(paced.starts_with("paced: Err(frame 59 differs after a frame of the engine's own"));
+}
+
 fn race(program: &str, folder: &Path) -> String {
     let mut guide = Command::new(program);
     let output = guide.current_dir(folder).output().unwrap();

@@ -1,0 +1,3 @@
+//! The second program in `docs/party.md`. Edit it there.
+
+include!(concat!(env!("OUT_DIR"), "/party_ice.rs"));
