@@ -21,7 +21,8 @@ const FURTHER_MS: f64 = 10.0;
 const UNKNOWN: f64 = 8.0;
 /// Two players who are at least so far apart are taken to have an ocean between them.
 const OCEAN_MS: u32 = 30;
-/// Each recent meeting costs 1, up to this, so that a small league still gets its races.
+/// Each recent meeting costs 1, up to this, so that a small league still gets its races. A player bears the mean over its
+/// rivals: like ratings have all met, so to go by the worst pair made races later and less even (`journal/matcher.md`).
 const MOST_MEETINGS: usize = 3;
 /// How many on each side of a player's rating are looked at.
 const NEIGHBOURS: usize = 48;
@@ -49,6 +50,26 @@ struct Party<'a> {
     rating: f64,
     /// When the last of them came.
     since: i64,
+}
+
+/// What a party has against so many others.
+#[derive(Clone, Copy, Default)]
+struct Cost {
+    /// Of its worst pair, by rating and distance.
+    worst: f64,
+    meetings: usize,
+    others: usize,
+}
+
+impl Cost {
+    fn and(self, more: Cost) -> Cost {
+        let (meetings, others) = (self.meetings + more.meetings, self.others + more.others);
+        Cost { worst: self.worst.max(more.worst), meetings, others }
+    }
+
+    fn total(self) -> f64 {
+        self.worst + self.meetings as f64 / self.others as f64
+    }
 }
 
 /// Those of which every member is waiting. Of too many with one code, the first to come are one party.
@@ -142,8 +163,9 @@ fn pick<'a, 'p>(
                 && (!is_patient || has_a_shore(players.iter().map(|it| &it.place), seats))
         };
         let cost = |a: usize, b: usize| cost(parties[a], parties[b], bearable, rules);
-        let mut group =
-            gather(first, near, (least, rules.full), size, cost, |it| suits(it, rules.full));
+        let mut group = gather(first, near, (least, rules.full), size, (cost, bearable), |it| {
+            suits(it, rules.full)
+        });
         while seats(&group) >= least && !suits(&group, seats(&group)) {
             // A party that is too big for so few must not keep the rest from racing.
             let too_big = group.iter().rposition(|&at| size(at) > spare(seats(&group)));
@@ -157,27 +179,26 @@ fn pick<'a, 'p>(
     free.into_iter().map(|at| parties[at]).collect()
 }
 
-/// Keeps adding the party whose worst pair with those so far costs least, for as long as there may yet be `least` players.
+/// Keeps adding the party that costs least with those so far, for as long as that is bearable and there may yet be `least` players.
 fn gather(
     first: usize,
     near: impl Iterator<Item = usize>,
     (least, full): (usize, usize),
     size: impl Fn(usize) -> usize,
-    cost: impl Fn(usize, usize) -> Option<f64>,
+    (cost, bearable): (impl Fn(usize, usize) -> Option<Cost>, f64),
     fits: impl Fn(&[usize]) -> bool,
 ) -> Vec<usize> {
     let mut near = Vec::from_iter(near.filter_map(|at| Some((at, cost(first, at)?))));
     let (mut group, mut seats) = (vec![first], size(first));
     while seats < full && seats + near.iter().map(|it| size(it.0)).sum::<usize>() >= least {
-        let Some(best) = (0..near.len()).min_by(|&a, &b| near[a].1.total_cmp(&near[b].1)) else {
-            break;
-        };
+        let costs = near.iter().map(|it| it.1.total()).enumerate().filter(|it| it.1 <= bearable);
+        let Some((best, _)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
         let (best, _) = near.remove(best);
         group.push(best);
         if fits(&group) {
             seats += size(best);
-            near.retain_mut(|(at, worst)| {
-                cost(best, *at).map(|it| *worst = worst.max(it)).is_some()
+            near.retain_mut(|(at, so_far)| {
+                cost(best, *at).map(|it| *so_far = so_far.and(it)).is_some()
             });
         } else {
             group.pop();
@@ -212,16 +233,16 @@ fn is_fair<'a>(
     })
 }
 
-/// That of their worst pair. None if it is more than is `bearable`, or if they may never meet.
-fn cost(one: &Party, other: &Party, bearable: f64, rules: &Rules) -> Option<f64> {
+/// None if their worst pair is more than is `bearable`, or if they may never meet.
+fn cost(one: &Party, other: &Party, bearable: f64, rules: &Rules) -> Option<Cost> {
     let gap = Some((one.rating - other.rating).abs() / RATING_GAP).filter(|&it| it <= bearable)?;
     let mut pairs = one.members.iter().flat_map(|a| other.members.iter().map(move |b| (a, b)));
-    let worst =
-        pairs.try_fold(0.0_f64, |worst, (a, b)| Some(worst.max(cost_of_pair(a, b, rules)?)))?;
-    Some(gap + worst).filter(|&it| it <= bearable)
+    let all =
+        pairs.try_fold(Cost::default(), |all, (a, b)| Some(all.and(cost_of_pair(a, b, rules)?)))?;
+    Some(Cost { worst: gap + all.worst, ..all }).filter(|it| it.worst <= bearable)
 }
 
-fn cost_of_pair(one: &Waiter, other: &Waiter, rules: &Rules) -> Option<f64> {
+fn cost_of_pair(one: &Waiter, other: &Waiter, rules: &Rules) -> Option<Cost> {
     let (a, b) = (one.ticket, other.ticket);
     let (distance, is_far) = match one.place.delay_ms(&other.place) {
         Some(ms) => ((f64::from(ms) - NEAR_MS).max(0.0) / FURTHER_MS, ms > FURTHEST_MS.into()),
@@ -230,7 +251,8 @@ fn cost_of_pair(one: &Waiter, other: &Waiter, rules: &Rules) -> Option<f64> {
         None => (UNKNOWN, rules.has_relays),
     };
     let meetings = |a: &Ticket, b: &Ticket| a.met.iter().filter(|&&it| it == face(&b.key)).count();
-    let cost = distance + meetings(a, b).max(meetings(b, a)).min(MOST_MEETINGS) as f64;
+    let meetings = meetings(a, b).max(meetings(b, a)).min(MOST_MEETINGS);
+    let cost = Cost { worst: distance, meetings, others: 1 };
     (can_reach(a, b) && (!is_far || a.goes_far && b.goes_far)).then_some(cost)
 }
 

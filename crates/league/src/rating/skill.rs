@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 /// Where every player begins.
 pub const NEW: Skill = Skill { rating: 25.0, uncertainty: 25.0 / 3.0 };
 /// How far one run strays from a player's skill. It is the unit of ratings.
-const LUCK: f64 = 3.5;
+pub const LUCK: f64 = 3.5;
 /// Races take an uncertainty no lower.
 pub const SETTLED: f64 = 3.0;
 /// How much of what a race among equally doubtful players says is applied to the rating, and to the square of the uncertainty.

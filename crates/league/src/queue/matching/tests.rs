@@ -50,6 +50,15 @@ fn those_who_often_meet_are_kept_apart_while_there_are_others() {
 }
 
 #[test]
+fn one_pair_that_often_meets_holds_up_no_race_of_eight_but_a_whole_field_does() {
+    let rules = Rules { full: 8, fewest: 8, ..PAIRS };
+    let one_pair = queue::<8>(|n, it| it.met = vec![Bytes([1; 2]); if n == 0 { 8 } else { 0 }]);
+    assert_eq!(races(&one_pair, &rules, 0).len(), 1);
+    let field = queue::<8>(|_, it| it.met = (0..24).map(|n| Bytes([n % 8; 2])).collect());
+    assert_eq!([3, 5].map(|seconds| races(&field, &rules, seconds).len()), [0, 1]);
+}
+
+#[test]
 fn other_builds_and_protocols_never_meet() {
     let waiting = queue::<3>(|n, it| it.build = (["a", "a", "b"][n].into(), [1, 2, 2][n]));
     assert!(races(&waiting, &PAIRS, 3600).is_empty());
