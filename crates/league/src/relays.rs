@@ -1,5 +1,6 @@
 //! The league's relays. Those of one name are a place, which players time. Each player, and each call, is given two that are near.
 
+mod introducers;
 mod pools;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use skidline_sync::Config;
 use skidline_webrtc::IceServer;
 
 use crate::refusal::Refusal;
+use introducers::Introducers;
 use pools::{Pool, Use};
 
 /// A client times no more.
@@ -44,6 +46,8 @@ pub struct Relays {
     pub introducer: Vec<reqwest::Url>,
     #[arg(skip)]
     pub(crate) pools: Arc<OnceLock<Vec<Pool>>>,
+    #[arg(skip)]
+    pub(crate) introducers: Arc<OnceLock<Introducers>>,
 }
 
 /// One relay, with its place and each way to reach it. The first is timed.
@@ -103,14 +107,18 @@ impl Relays {
         self.pools().iter().filter_map(site).collect()
     }
 
-    /// Finds out which relays are dead, for as long as it is polled.
+    fn introducers(&self) -> &Introducers {
+        self.introducers.get_or_init(|| Introducers::new(&self.introducer))
+    }
+
+    /// Finds out which relays and introducers are of no use, for as long as it is polled.
     pub(crate) async fn watch(&self) {
-        pools::watch(self.pools()).await
+        tokio::join!(pools::watch(self.pools()), self.introducers().watch());
     }
 
     /// For one race.
     pub(crate) fn introducer(&self) -> Option<String> {
-        fastrand::choice(&self.introducer).map(|it| it.as_str().trim_end_matches('/').into())
+        self.introducers().draw()
     }
 
     /// Refuses an entry that would wait for ever, or be called to a race that it can't reach.

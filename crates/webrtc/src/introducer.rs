@@ -76,6 +76,9 @@ struct Hall {
 type Room = HashMap<PublicKey, (IpAddr, Arc<Pigeonhole>)>;
 
 impl Introducer {
+    /// The header in which the answer to a `HEAD` of any room says how many more it seats.
+    pub const FREE_SEATS: &str = "skidline-free-seats";
+
     /// Serves on this thread, for ever or [until it is idle](Introducer::until_idle).
     ///
     /// It fails at once on a server that fails its [check](IceServer::check).
@@ -111,8 +114,9 @@ async fn revalidate(mut response: Response) -> Response {
 }
 
 /// By this a page of any origin tells the introducer from a front that answers in its place.
-async fn sign_of_life() -> impl IntoResponse {
-    (StatusCode::NO_CONTENT, [(ACCESS_CONTROL_ALLOW_ORIGIN, "*")])
+async fn sign_of_life(State(hall): State<Arc<Hall>>) -> impl IntoResponse {
+    let free = [(Introducer::FREE_SEATS, MOST_SEATED.saturating_sub(hall.seated.load(Relaxed)))];
+    (StatusCode::NO_CONTENT, [(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], free)
 }
 
 async fn upgrade(

@@ -191,6 +191,9 @@ fn one_that_is_full_says_so_and_still_lets_a_room_fill() {
         assert!((0..6000).any(|_| (std::thread::sleep(Duration::from_millis(10)), is_so()).1));
     };
     until(&|| late.troubles() == [crate::Trouble::IntroducerFull]);
+    let mut probe = std::net::TcpStream::connect(server).unwrap();
+    io::Write::write_all(&mut probe, b"HEAD /meet/probe HTTP/1.0\r\n\r\n").unwrap();
+    assert!(io::read_to_string(probe).unwrap().contains("skidline-free-seats: 0\r\n"));
     let _second = Visitor::enter(server, 2);
     hall.seated.fetch_sub(2, Relaxed);
     until(&|| late.is_introduced() && late.troubles().is_empty());
