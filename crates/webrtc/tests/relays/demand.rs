@@ -20,8 +20,12 @@ fn a_link_that_comes_to_depend_on_a_relay_gets_a_spare_and_outlives_its_own() {
     race.until(|_| !spare.ports().is_empty());
     race.run(7);
     let _ = cut(format!("ip daddr {}", ip(200)));
-    // What a relay passes on to its own client, on a channel.
-    let channels = |it: &Relay| count(format!("ip saddr {} udp sport 3478 @th,64,2 1", it.ip));
+    // What goes on a channel between a relay and its clients. Each end may send by its own relay, and get nothing by it.
+    let channels = |it: &Relay| {
+        let way = |it: (_, _)| format!("ip {0}addr {1} udp {0}port 3478 @th,64,2 1", it.0, it.1);
+        let ways = [('s', it.ip), ('d', it.ip)].map(way).map(count);
+        move || ways[0]() + ways[1]()
+    };
     let carried = [&first, &spare].map(channels);
     race.until(|_| carried[0]() + carried[1]() > 30);
     let _other =
