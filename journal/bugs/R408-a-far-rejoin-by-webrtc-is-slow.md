@@ -9,7 +9,7 @@ A guest was 130 ms from its rivals and the server, and crashed. It ran `join` ag
 From `join` to its readmission takes 3.7 to 4.2 s by WebRTC, and 1.1 to 1.4 s by iroh. TCP, the introducer's challenge, the offer and the answer, ICE, DTLS and SCTP go one after another, and the race hears nothing until the last.
 
 ## Fix
-While a lost link is being made again, up to 30 of the race's datagrams go as letters, one every 150 ms (`crates/webrtc/src/switchboard/stopgap.rs`). So the seat is heard before ICE, DTLS and SCTP.
+While a lost link is being made again, up to 70 of the race's datagrams go as letters, one every 150 ms (`crates/webrtc/src/switchboard/stopgap.rs`). So the seat is heard before ICE, DTLS and SCTP.
 A first link has none, or a race could start before it can run.
 
 ## Tests

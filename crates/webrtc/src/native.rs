@@ -8,6 +8,7 @@ mod bundler;
 mod check;
 mod clock;
 mod connection;
+mod copies;
 mod demand;
 mod gauge;
 mod guard;

@@ -150,6 +150,11 @@ impl Paths {
         if self.is_alarmed() { self.standbys().filter(consents).collect() } else { Vec::new() }
     }
 
+    /// Whether it leaves this end by another line than the chosen pair does.
+    pub fn is_by_the_other_line(&self, ends: Ends) -> bool {
+        self.chosen.is_some_and(|it| self.lines(it)[0] != self.lines(ends)[0])
+    }
+
     /// ICE would send on this pair, to a browser.
     pub fn handle_nomination(&mut self, ends: Ends) {
         if self.nominated != Some(ends) {

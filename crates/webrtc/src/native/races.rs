@@ -9,6 +9,7 @@ use str0m::{Candidate, CandidateKind};
 
 use super::bare::Inbox;
 use super::check::digest;
+use super::copies::Copies;
 use super::paths::Ends;
 use super::wire::{Home, Wire};
 use crate::whereabouts::Address;
@@ -35,6 +36,7 @@ pub struct Race {
     /// Where those are met, and any rival whom no check reaches.
     pub venue: Option<Venue>,
     pub inbox: Inbox,
+    copies: Copies,
     holders: usize,
 }
 
@@ -114,8 +116,9 @@ impl Races {
 
     /// Says whether that race has a wire to send it on.
     pub fn send(&mut self, now: Time, id: RaceId, to: &PublicKey, datagram: &[u8]) -> bool {
-        let wire = self.all.get_mut(&id).and_then(|it| it.wires.get_mut(to));
-        wire.map(|it| it.send(now, &self.home, datagram)).is_some()
+        let Some(Race { wires, copies, .. }) = self.all.get_mut(&id) else { return false };
+        copies.earn(datagram, wires.len());
+        wires.get_mut(to).map(|it| it.send(now, &self.home, datagram, copies)).is_some()
     }
 
     /// Each race's session tells its own by their tags.

@@ -12,6 +12,7 @@ use skidline_sync::Time;
 
 use super::bare;
 use super::check::{Check, Digest, Keys, Number, Run, digest};
+use super::copies::Copies;
 use super::paths::{Ends, MOST_PAIRS, Paths};
 use crate::allowance::Allowance;
 use crate::whereabouts::Address;
@@ -138,7 +139,7 @@ impl Wire {
     }
 
     /// Only for what a session has encrypted.
-    pub fn send(&mut self, now: Time, home: &Home, datagram: &[u8]) {
+    pub fn send(&mut self, now: Time, home: &Home, datagram: &[u8], copies: &mut Copies) {
         self.times.wanted_until = now + LULL;
         self.tick(now, home);
         let marked = bare::mark(datagram, self.paths.is_deaf(now));
@@ -146,10 +147,13 @@ impl Wire {
             if now - answered > LULL {
                 self.ask_back(now, ends, LULL / 2);
             }
-            self.outbox.push((ends, marked.clone()));
+            self.outbox.extend(copies.take(datagram).then(|| (ends, marked.clone())));
         }
-        self.outbox
-            .extend(self.paths.poll_standbys(now).into_iter().map(|it| (it, marked.clone())));
+        for ends in self.paths.poll_standbys(now) {
+            if self.paths.is_by_the_other_line(ends) || copies.take(datagram) {
+                self.outbox.push((ends, marked.clone()));
+            }
+        }
         if let Some(ends) = self.paths.consented(now) {
             self.outbox.push((ends, marked));
         }

@@ -9,8 +9,8 @@ use skidline_sync::Time;
 
 /// Seven rivals then fit in what the introducer passes on to one seat, beside their answers.
 const GAP: Duration = Duration::from_millis(150);
-/// For each link that is lost.
-const MOST: u32 = 30;
+/// For each link that is lost. They outlast two attempts to make it again, since a seat that falls silent between is out of time.
+const MOST: u32 = 70;
 
 #[derive(Default)]
 pub struct Stopgap {

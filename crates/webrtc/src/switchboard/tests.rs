@@ -472,6 +472,14 @@ fn a_seat_that_has_restarted_is_heard_by_letters_while_its_link_opens() {
 }
 
 #[test]
+fn letters_outlast_an_attempt_that_fails_and_then_end() {
+    let mut world = World::pair();
+    world.boards[1] = world.process(1);
+    let heard = [(); 4].map(|()| heard_with_no_link(&mut world));
+    assert!(heard[1].iter().all(|&it| it >= 20) && heard[3] == [0; 2], "{heard:?}");
+}
+
+#[test]
 fn a_seat_is_not_heard_by_letters_before_its_first_link() {
     assert_eq!(heard_with_no_link(&mut World::of(2)), [0; 2]);
 }

@@ -9,6 +9,7 @@ use super::*;
 use crate::random;
 
 const ONE_WAY_MS: u64 = 20;
+const RACE: [u8; 120] = [7; 120];
 
 /// One process of a seat. An address at a relay takes from any port of a machine that it has sent to.
 struct End {
@@ -16,12 +17,17 @@ struct End {
     wire: Wire,
     sent_to: BTreeSet<Ends>,
     heard: Vec<Time>,
+    copies: Copies,
+    /// Whether it says that it hears nothing, whatever it hears.
+    plays_deaf: bool,
 }
 
 #[derive(Default)]
 struct World {
     now: Time,
     ends: Vec<End>,
+    /// Each seat sends as much on so many more.
+    other_links: usize,
     under_way: VecDeque<(Time, Ends, Vec<u8>)>,
     /// All that was ever sent.
     seen: Vec<(Ends, Vec<u8>)>,
@@ -52,7 +58,8 @@ impl World {
         let (sources, digest) = (whereabouts.addresses().into(), digest(&whereabouts));
         let home = Home { run: random(), whereabouts, digest, sources };
         let wire = Wire::new(self.now, keys(seat, "race"), rivals.parse().unwrap());
-        self.ends.push(End { home, wire, sent_to: BTreeSet::new(), heard: Vec::new() });
+        let (sent_to, heard, copies, plays_deaf) = Default::default();
+        self.ends.push(End { home, wire, sent_to, heard, copies, plays_deaf });
     }
 
     fn run(&mut self, ms: u64) {
@@ -64,8 +71,12 @@ impl World {
                 self.ends.iter_mut().for_each(|it| it.take(self.now, (to, from), &bytes));
             }
             for end in &mut self.ends {
-                end.wire.send(self.now, &end.home, b"race");
+                end.copies.earn(&RACE, self.other_links + 1);
+                (0..self.other_links).for_each(|_| end.copies.earn(&RACE, self.other_links + 1));
+                end.wire.send(self.now, &end.home, &RACE, &mut end.copies);
                 for (ends, bytes) in end.wire.outbox.drain(..) {
+                    let is_a_lie = end.plays_deaf && bare::is_bare(&bytes);
+                    let bytes = if is_a_lie { bare::mark(&RACE, true) } else { bytes };
                     end.sent_to.insert(ends);
                     self.seen.push((ends, bytes.clone()));
                     self.under_way.push_back((
@@ -91,7 +102,7 @@ impl End {
         if !self.sent_to.iter().any(lets_in) {
         } else if bare::is_bare(bytes) {
             self.heard.push(now);
-            self.wire.handle_accepted(now, bytes == bare::mark(b"race", true));
+            self.wire.handle_accepted(now, bytes == bare::mark(&RACE, true));
         } else {
             self.wire.handle_check(now, &self.home, (to, from), bytes);
         }
@@ -157,6 +168,24 @@ fn each_of_two_launches_of_a_seat_hears_the_rival_and_either_may_die() {
         world.run(10);
         assert!(world.all_hear());
         assert_eq!(world.seen.iter().filter(|it| bare::is_bare(&it.1)).count(), 2);
+    }
+}
+
+#[test]
+fn a_rival_with_two_launches_and_a_reserve_who_plays_deaf_adds_a_quarter_or_one_links_share() {
+    for (other_links, sent) in [(0, 2000), (2, 2000), (6, 2750)] {
+        let mut world = World { other_links, ..World::default() };
+        let (first, second) = (BOB, "ice 192.0.2.2:7 x198.51.100.2:7");
+        world.start(0, ANN, first);
+        world.start(1, first, ANN);
+        world.run(1000);
+        world.start(1, second, ANN);
+        world.ends[2].plays_deaf = true;
+        world.run(10_000);
+        world.seen.clear();
+        world.run(10_000);
+        let is_anns = |it: &&(Ends, Vec<u8>)| it.0.0 == at("192.0.2.1:1") && bare::is_bare(&it.1);
+        assert_eq!(world.seen.iter().filter(is_anns).count(), sent, "{other_links}");
     }
 }
 
