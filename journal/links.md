@@ -86,9 +86,31 @@ That is 1.2 million players, and 2,400 races a second. All of this is reasoned, 
 | the league, for addresses | About 65 bytes in each entry, and 520 in a call, which is stored once and sent eight times. | 1.2 MB/s to the database, and 10 MB/s out |
 
 Introducers share nothing. A league takes a list and picks one for each race, and the stack's proxy hashes the room. One that is full used to hang up without a word. It now stops opening rooms at 9,000 seats and says so, which leaves its door's last 1,000 for rooms that
-exist. Strangers who crowd one room, or share an address, [can still fill it](bugs/D321-strangers-fill-the-introducer-or-a-feed.md), and one that runs out of descriptors first still only hangs up. A league's list does not know that one is dead or full: only a proxy does the first.
+exist. Strangers who crowd one room, or share an address, [can still fill it](bugs/D321-strangers-fill-the-introducer-or-a-feed.md), and one that runs out of descriptors first still only hangs up.
+Each copy of a league asks those of its list every 2 s how many seats they have free, and draws by that. A status of 503 for a full one would have been simpler, but the proxy's check asks the same, and would hang up on all who are seated there.
+
+## What a rival could still do
+
+[A second reading](second-reading-of-links-and-lines.md#7-links) found two things.
+
+**It could triple its link's traffic,** by naming a reserve, playing deaf and answering as two launches. Three such rivals of seven added 86% to an upload that the session's pace knew nothing of.
+
+| option | |
+|---|---|
+| Send to a rival's reserve in place of its usual line | An alarm from a spike then loses everything if that reserve is dead. Both launches need the race in any case. |
+| Tell the session, so that its pace counts the copies | The liars then take that share from the honest links. |
+| **One limit for all of a race's copies** | Chosen: a quarter of what the race sends, or one link's share if that is more, and 16 kB at once. Copies by this end's own reserve are free, since they are on another line. |
+
+On the virtual clock such a rival now adds 25% among eight. In a duel it still doubles the one link. Liars can use the limit up, and an honest rival's outage then costs what it does with no reserve.
+
+**An earlier rival could fill a hidden player's relay** for as long as that played on. Dropping its permission does not help, since every address lets in its own relay, where any player has a login. So one who hides now has a new endpoint for each race.
+It is opened about 2 s before the last race ends, so the entry waits for nothing. At 150,000 races that is 5,800 allocations a second, and 3% more places for those players. Players who don't hide keep theirs: their rivals know their home's address anyway.
+Anyone can still try a relay's 16,000 ports, each at the price of its own limit.
 
 ## Tests
 
 `native/wire/tests.rs` has restarts, moves, twins and repeated checks on a virtual clock. In `.ci/nat`, `league_alone` races with no introducer to be had, and `league_both_restart` needs one.
+
+`demand::a_link_that_comes_to_depend…` of `.ci/relays` failed once in 96 runs, and took 76 s once. The test was wrong: it waited for 30 datagrams from a relay to its client, to learn which relay carried the link. If each end sends by its own relay to the other's home, only checks come that way. It now counts both ways.
+
 `mixed` of `.ci/browsers` failed once, at a load of 190: a tab's thread stood for 80 ms in mid race, and it lost one input.

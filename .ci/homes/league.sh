@@ -1,6 +1,6 @@
 # The worlds of .ci/nat for a league that is given nothing but its relays, and so introduces the seats itself.
 
-worlds+=([league_alone]=35 [league_both_restart]=30 [league_of_eight]=35 [two_lines]=40 [league_down]=40 [league_again]=40 [league_in_c]=50)
+worlds+=([league_alone]=35 [league_both_restart]=30 [league_of_eight]=35 [two_lines]=40 [league_down]=40 [league_again]=40 [league_in_c]=50 [league_hiding_again]=15)
 programs+=(ranked)
 
 # league SECONDS KIND...: with a seat and a home for each kind of router.
@@ -120,6 +120,21 @@ league_again() {
     local races=("$dir"/pc1/league-*/*/call.json)
     [ ${#races[@]} = 2 ]
     for call in "${races[@]}"; do folders="league-*/$(basename "$(dirname "$call")")" agree 3 "" pc1 pc2 pc3; done
+}
+
+# One who hides has other addresses at the relays in its next race, so that its last rivals can't fill them.
+league_hiding_again() {
+    league 3 cone cone
+    enter 1 --races 2 --relay-only
+    enter 2 --races 2
+    has_raced_twice() { [ "$(grep -c 'Result verified' "$dir/p1.log")" = 2 ]; }
+    until_true "both races are over" has_raced_twice
+    python3 - "$dir"/pc1/league-*/*/call.json <<'END'
+import json, sys
+calls = [json.loads(json.load(open(it))["text"]) for it in sys.argv[1:]]
+first, second = [set(it["address"].split()[1:]) for call in calls for it in call["entrants"] if it["name"] == "p1"]
+assert first and second and not first & second, (first, second)
+END
 }
 
 # A computer has a second line in reserve, behind a symmetric router. Each line in turn is dead for longer than a seat is kept.

@@ -14,7 +14,7 @@ use skidline_sync::{Life, PROTOCOL_VERSION, PublicKey, Setup, Summary};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use crate::event::Tell;
 use crate::folder::{Folder, Latest};
@@ -190,6 +190,14 @@ impl Agent {
     }
 
     async fn next_order(&mut self) -> Option<Order> {
+        if let Some(ice) = &mut self.ice
+            && let Some(due) = ice.successor_due()
+        {
+            if let Ok(order) = timeout_at(due.into(), self.line.orders.recv()).await {
+                return order;
+            }
+            ice.open_successor(self.launch.key(), &self.options);
+        }
         if let Ok(order) = timeout(IDLE, self.line.orders.recv()).await {
             return order;
         }
@@ -205,7 +213,10 @@ impl Agent {
             }
             Order::Queue { .. } | Order::LeaveQueue => {}
             Order::Offer { race, link } => self.offer(race, link)?,
-            Order::Report { race, summary } => self.client.report(&race, summary),
+            Order::Report { race, summary } => {
+                tracing::info!(target: PHASES, race, summary = %serde_json::json!(summary), "Reported");
+                self.client.report(&race, summary)
+            }
             Order::End { race } => self.end(&race)?,
             Order::GiveWay => return Err(Error::Replaced),
             Order::Close => self.line.orders.close(),
@@ -246,6 +257,7 @@ impl Agent {
             only_via: entry.address.is_empty().then(|| ICE.into()).or(entry.only_via),
             ..entry
         };
+        self.ice = self.ice.take().and_then(Ice::for_the_next_race);
         self.ice
             .take_if(|it| it.is_hidden != self.options.hide_address || !entry.address.is_empty());
         if entry.address.is_empty() && self.ice.is_none() {
@@ -342,7 +354,7 @@ impl Agent {
         self.is_racing = true;
         let _that_was_before_this_race = launch.take_was_passed_over();
         self.last_race = Some(roster.race().into());
-        self.outbox.expect(roster.race());
+        self.outbox.expect(roster.race(), Duration::from_secs(call.seconds.into()));
         let called_off_at = first_life.and(Some(called_off_at));
         let race = Race {
             call,

@@ -1,4 +1,6 @@
 //! A league that has relays of its own races over ICE. A player keeps one endpoint, and gives its addresses with each entry.
+//!
+//! One who hides has a new endpoint for each race, or any earlier rival could use up what its relay carries for it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -30,6 +32,17 @@ pub struct Ice {
     relays: Vec<Relay>,
     /// When it was first given any.
     gathering_since: Option<Instant>,
+    succession: Succession,
+    /// The relays that the endpoint before it did without. It may not have found that out by its first entry.
+    given_up: Vec<String>,
+}
+
+enum Succession {
+    /// It hides from nobody, or no rival has its addresses yet.
+    Needless,
+    /// About two seconds before its race ends, so that the next entry waits for no relay.
+    Due(Instant),
+    Opened(Option<Box<Ice>>),
 }
 
 /// A race's links are kept and saved until this is dropped.
@@ -51,6 +64,10 @@ pub fn own_whereabouts(call: &Call, me: &PublicKey) -> Option<Whereabouts> {
     call.entrants.get(call.roster.seat_of(me)?.index())?.address.parse().ok()
 }
 
+fn unusable(endpoint: &Endpoint) -> Vec<String> {
+    endpoint.unusable_servers().into_iter().map(|it| it.url).collect()
+}
+
 impl Ice {
     /// All of its servers are the league's choice, and none a rival's. So one who hides can trust them.
     pub fn open(key: &SecretKey, options: &Options, is_hidden: bool) -> io::Result<Ice> {
@@ -64,7 +81,32 @@ impl Ice {
             ..Meeting::default()
         };
         let endpoint = Endpoint::open(key.clone(), &meeting)?;
-        Ok(Ice { endpoint, is_hidden, relays: Vec::new(), gathering_since: None })
+        let ((relays, gathering_since, given_up), succession) =
+            (Default::default(), Succession::Needless);
+        Ok(Ice { endpoint, is_hidden, relays, gathering_since, succession, given_up })
+    }
+
+    pub fn successor_due(&self) -> Option<Instant> {
+        if let Succession::Due(at) = self.succession { Some(at) } else { None }
+    }
+
+    /// If that fails, the next entry tries again, and says why.
+    pub fn open_successor(&mut self, key: &SecretKey, options: &Options) {
+        let open = || {
+            let mut next = Ice::open(key, options, self.is_hidden).ok()?;
+            next.set_relays(self.relays.clone()).ok().map(|()| next.into())
+        };
+        self.succession = Succession::Opened(open());
+    }
+
+    /// None if a new one must be opened.
+    pub fn for_the_next_race(self) -> Option<Ice> {
+        let given_up = unusable(&self.endpoint);
+        match self.succession {
+            Succession::Needless => Some(self),
+            Succession::Due(_) => None,
+            Succession::Opened(next) => next.map(|it| Ice { given_up, ..*it }),
+        }
     }
 
     pub fn set_relays(&mut self, relays: Vec<Relay>) -> io::Result<()> {
@@ -79,7 +121,10 @@ impl Ice {
 
     /// The addresses of the relays that it does without.
     pub fn unusable(&self) -> Vec<String> {
-        self.endpoint.unusable_servers().into_iter().map(|it| it.url).collect()
+        let mut all = [unusable(&self.endpoint), self.given_up.clone()].concat();
+        all.sort();
+        all.dedup();
+        all
     }
 
     /// For an entry. Any address that comes later reaches the rivals in the race.
@@ -103,6 +148,10 @@ impl Ice {
         folder: &Path,
         is_rejoin: bool,
     ) -> io::Result<Links> {
+        if self.is_hidden {
+            let length = Duration::from_secs(call.seconds.into());
+            self.succession = Succession::Due(Instant::now() + length);
+        }
         let path = folder.join(TRAIL);
         let its = path.clone();
         let read =

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use serde::de::IgnoredAny;
 use skidline_league_client::{Client, Doubted, Error, Paper, Pause, Receipts};
 use skidline_net::{DataFolder, PHASES, unless_stuck};
 use skidline_sync::{Bytes, SecretKey};
@@ -34,6 +35,8 @@ pub struct Outbox {
     folder: PathBuf,
     races: UnboundedSender<PathBuf>,
     task: JoinHandle<()>,
+    /// Until its first race. After that the checks of receipts keep a connection open.
+    cold: Option<Client>,
     /// Its own, as are its connections. It waits for the disk, and no call to a race must wait for that.
     runtime: Runtime,
 }
@@ -47,6 +50,7 @@ impl Outbox {
     ) -> Outbox {
         let (races, expected) = unbounded_channel();
         runtime.spawn(relink(client.clone(), folder.key.clone(), folder.races.clone()));
+        let cold = Some(client.clone());
         let courier = Courier {
             client,
             key: folder.key.clone(),
@@ -61,11 +65,18 @@ impl Outbox {
             doubted: BTreeMap::new(),
         };
         let task = runtime.spawn(courier.run(has_paper));
-        Outbox { folder: folder.path().into(), races, task, runtime }
+        Outbox { folder: folder.path().into(), races, task, cold, runtime }
     }
 
-    /// This race is about to be run.
-    pub fn expect(&self, race: &str) {
+    /// This race is about to be run, for about so long.
+    pub fn expect(&mut self, race: &str, length: Duration) {
+        if let Some(client) = self.cold.take() {
+            // Or TCP and TLS would add two round trips to its receipt, and to the next race's call.
+            self.runtime.spawn(async move {
+                sleep(length).await;
+                let _only_to_connect = client.get::<IgnoredAny>("/v1/league").await;
+            });
+        }
         let _lives_as_long_as_this = self.races.send(self.folder.join(race));
     }
 
