@@ -60,6 +60,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [member](member.md) | A player's part in a league is one polled library. A leaver moves to another thread only if its game says that it may. |
 | | [deploying](deploying.md) | Debian's programs run a whole league, with three databases, and two guards against a promotion that loses data. |
 | | [near-races](near-races.md), [league-at-scale](league-at-scale.md) | Players time the league's relays, and each copy matches its own players first. |
+| | [matcher](matcher.md) | Earlier meetings count by their mean over a race, and not by its worst pair. |
 | | [places](places.md) | The relays of a place are a pool, and each copy gives out those that it has lately given least. |
 | | [leases](leases.md), [pools](pools.md) | One copy has each key and each pool in memory. A call goes out once the database has it, or else that copy's heir. |
 | | [league-at-its-peak](league-at-its-peak.md) | Results, checks and summaries ride on the next entry, and a ticket is shared only once its own copy has passed it over. |
@@ -101,6 +102,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [promises-on-every-transport](promises-on-every-transport.md), [promises-past-verdicts](promises-past-verdicts.md) | The same among 2 to 12, over iroh, ICE and TURN too, and the verdicts from before that. |
 | [promises-with-the-new-time-out](promises-with-the-new-time-out.md) | The same on an overloaded machine, after the mends of the time-out and the cup. |
 | [promises-of-the-league](promises-of-the-league.md) | The same for the league, its upgrade and its stack. |
+| [full-size](full-size.md) | Real clients beside a league at its peak, through five faults. |
 | [where-the-time-goes](where-the-time-goes.md) | Real clients on 139 machines: each phase beside its limit, and what breaks first. |
 | [separate-machines](separate-machines.md), [ggrs](ggrs.md), [baseline](baseline.md) | Comparisons. |
 | [final-figures](final-figures.md) | The simulated figures on a fresh seed, beside version 4 and GGRS. |

@@ -1,71 +1,261 @@
-"""table.py FOLDER: the table of phases, from the log of each player in it, `player-*.log`."""
+"""Where the time goes: each phase beside its limit, what a press felt like, and how busy each kind of host was."""
 
 import re
-import sys
-from datetime import datetime
-from itertools import pairwise
-from pathlib import Path
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import combinations
+from statistics import mean, median
 
-LINE = re.compile(r'^(\S+Z) +INFO skidline::phases: (\w+)(?: race="(\w+)")?', re.MULTILINE)
-ROWS = [
-    ("queue", "Queued", "Called"),
-    ("call to seat taken", "Called", "Began"),
-    ("call to every rival heard", "Called", "Linked"),
-    ("**call to start ruled**", "Called", "Started"),
-    ("of which until the last rival has its call", "Called", "all Called"),
-    ("and from then", "all Called", "Started"),
-    ("countdown", "Started", "FirstFrame"),
-    ("last frame to result signed", "LastFrame", "Signed"),
-    ("signed to saved", "Signed", "Saved"),
-    ("**last frame to queued**", "LastFrame", "next Queued"),
-    ("**last frame to the next race's first**", "LastFrame", "next FirstFrame"),
-    ("**result saved to receipt**", "Saved", "Confirmed"),
+from job import ROLES
+from part import PROGRAMS
+from record import Record, Seat, markdown, shares
+
+SYNC_MS, COUNTDOWN_MS = 1, 1500
+LEGEND = """A limit is the median seat's, from L, its round trip to the league, Q, that to its nearest relay, and R, the longest of its race
+by way of a relay. A queue's is L and the arrival of the rest of eight in its region. Shares add up threads, and so can pass 100."""
+
+
+def trip(seat: Seat) -> float:
+    return seat.player.machine.trips["league"]
+
+
+def to_relay(seat: Seat) -> float:
+    return min(it for name, it in seat.player.machine.trips.items() if name != "league")
+
+
+def longest(seat: Seat | None) -> float:
+    trips = [it.player.machine.trips for it in seat.rivals] if seat else []
+    return max(
+        (min(a[it] + b[it] for it in a.keys() & b.keys() - {"league"}) for a, b in combinations(trips, 2)), default=0
+    )
+
+
+def start(seat: Seat | None) -> float:
+    return 2.5 * longest(seat)
+
+
+def queue(seat: Seat | None) -> float:
+    return trip(seat) + seat.at["eighth Queued"] - seat.at["Queued"] if seat and "Queued" in seat.at else 0
+
+
+def launch(seat: Seat) -> float:
+    """TCP, TLS and the greeting, the timing, the relays' logins, and an address at one."""
+    return 5 + 2 * SYNC_MS + 4 * trip(seat) + 3 * to_relay(seat)
+
+
+def racing(seat: Seat) -> float:
+    return max(it.summary.get("frames", 0) for it in seat.rivals) / 0.06
+
+
+def whole(seat: Seat) -> float:
+    return launch(seat) + queue(seat) + 2 * start(seat) + COUNTDOWN_MS + racing(seat) + trip(seat) + 4 * SYNC_MS
+
+
+@dataclass(frozen=True)
+class Phase:
+    name: str
+    start: str
+    end: str
+    limit: Callable[[Seat], float] | None
+    waits_for: str
+    is_of: Callable[[Seat], bool] = lambda _: True
+
+    def took(self, seat: Seat) -> float:
+        return seat.at[self.end] - seat.at[self.start]
+
+    def seats(self, of: list[Seat]) -> list[Seat]:
+        return sorted((it for it in of if {self.start, self.end} <= it.at.keys() and self.is_of(it)), key=self.took)
+
+
+QUEUE = Phase("queue", "Queued", "Called", queue, "rivals")
+START = Phase("**call to start ruled**", "Called", "Started", start, "checks, and votes")
+RECEIPT = Phase(
+    "**result saved to receipt**", "Saved", "Confirmed", lambda it: trip(it) + 2 * SYNC_MS, "the league's commit"
+)
+PHASES = [
+    Phase("launch to queued", "Launched", "Queued", launch, "the league and the relays"),
+    Phase("queue, first race", "Queued", "Called", queue, "rivals", lambda it: it.number == 0),
+    Phase("queue, later races", "Queued", "Called", queue, "rivals", lambda it: it.number > 0),
+    Phase("call to seat taken", "Called", "Began", lambda _: 2 * SYNC_MS, "the disk"),
+    Phase("call to every rival heard", "Called", "Linked", longest, "the last call, and checks"),
+    START,
+    Phase("of which until the last rival has its call", "Called", "all Called", None, "the league"),
+    Phase("and from then", "all Called", "Started", start, "checks, and votes"),
+    Phase("countdown", "Started", "FirstFrame", lambda _: COUNTDOWN_MS, "the clock"),
+    Phase("racing", "FirstFrame", "LastFrame", racing, "the next frame"),
+    Phase("last frame to result signed", "LastFrame", "Signed", start, "votes"),
+    Phase("signed to saved", "Signed", "Saved", lambda _: 2 * SYNC_MS, "the disk"),
+    RECEIPT,
+    Phase(
+        "the same, after the first race",
+        "Saved",
+        "Confirmed",
+        RECEIPT.limit,
+        RECEIPT.waits_for,
+        lambda it: it.number > 0,
+    ),
+    Phase("**last frame to queued**", "LastFrame", "next Queued", lambda it: start(it) + 2 * SYNC_MS, "votes"),
+    Phase(
+        "**last frame to the next race's first**",
+        "LastFrame",
+        "next FirstFrame",
+        lambda it: start(it) + queue(it.next) + start(it.next) + COUNTDOWN_MS,
+        "all of those",
+    ),
+    Phase("**launch to first receipt**", "Launched", "Confirmed", whole, "the race"),
 ]
 
-Seat = dict[str, float]
-"""When one player came to each point of one race, in milliseconds."""
+
+def note_arrivals(record: Record) -> None:
+    for region in {it.region for it in record.job.hosts}:
+        own = [it for it in record.seats if it.player.machine.host.region == region and "Queued" in it.at]
+        own.sort(key=lambda it: it.at["Queued"])
+        for n, seat in enumerate(own):
+            seat.at["eighth Queued"] = own[min(n | 7, len(own) - 1)].at["Queued"]
 
 
-def seats_in(log: str) -> dict[str, Seat]:
-    """By race."""
-    races: dict[str, Seat] = {}
-    queued: Seat = {}
-    for stamp, point, race in LINE.findall(re.sub("\x1b[^m]*m", "", log)):
-        at = datetime.fromisoformat(stamp).timestamp() * 1e3
-        if not race:
-            queued.setdefault(point, at)
-            continue
-        if race not in races:
-            races[race], queued = queued, {}
-        races[race].setdefault(point, at)
-    seats = list(races.values())
-    for seat, following in pairwise(seats):
-        seat.update({f"next {point}": at for point, at in following.items()})
-    return races
+def spending(phase: Phase, seats: list[Seat]) -> str:
+    if not {phase.start, phase.end} <= seats[0].meters.keys():
+        return ""
+    cpu, coreless, sending, disk = (
+        sum(it.meters[phase.end][n] - it.meters[phase.start][n] for it in seats) for n in range(4)
+    )
+    wall = sum(map(phase.took, seats)) or 1
+    parts = (cpu - sending, sending, disk, coreless, wall - cpu - disk - coreless)
+    return ", ".join(f"{max(0, 100 * it / wall):.0f}" for it in parts)
 
 
-def table(folder: Path) -> str:
-    races: dict[str, list[Seat]] = {}
-    for log in folder.glob("player-*.log"):
-        for race, seat in seats_in(log.read_text(errors="replace")).items():
-            races.setdefault(race, []).append(seat)
-    seats = [it for race in races.values() for it in race]
-    for rivals in races.values():
-        last_call = max(it.get("Called", 0) for it in rivals)
-        for it in rivals:
-            it["all Called"] = last_call
-    lines = ["| ms | seats | half | 90% | 99% | last |", "|---|--:|--:|--:|--:|--:|"]
-    for name, start, end in ROWS:
-        if took := sorted(it[end] - it[start] for it in seats if start in it and end in it):
-            shares = (took[min(len(took) * percent // 100, len(took) - 1)] for percent in (50, 90, 99, 100))
-            lines.append(f"| {name} | {len(took)} | {' | '.join(f'{it:,.0f}' for it in shares)} |")
-    raced = [it for it in seats if "FirstFrame" in it]
-    unlinked = sum(it.get("Linked", float("inf")) > it["FirstFrame"] for it in raced)
-    lines.append(f"\nOf {len(seats)} seats that were called, {len(raced)} raced, and {unlinked} of those began without a link.")
-    return "\n".join(lines)
+def traits(record: Record, near_a_fault: Callable[[float, float], bool]) -> Callable[[Phase, Seat], list[str]]:
+    """What may have made a seat slow."""
+    starved = set()
+    for it in record.machines:
+        spent = it.spent(*span(record))
+        if spent and (spent.get("stolen", 0) > spent["all"] / 10 or spent["idle"] < spent["all"] / 5):
+            starved.add(it.host.name)
+
+    def of(phase: Phase, seat: Seat) -> list[str]:
+        host, rivals = seat.player.machine.host, [it.player for it in seat.rivals if it is not seat]
+        all_of = {
+            f"in {host.region}": True,
+            host.line: bool(host.line),
+            "hidden": seat.player.hides,
+            "with a hidden rival": any(it.hides for it in rivals),
+            "on a starved machine": host.name in starved,
+            "with a starved rival": any(it.machine.host.name in starved for it in rivals),
+            "with a rival abroad": any(it.machine.host.region != host.region for it in rivals),
+            "with a rival called 100 ms later": phase.start == "Called"
+            and seat.at["all Called"] > seat.at["Called"] + 100,
+            "slow to be joined by seven": phase.start == "Queued" and queue(seat) > 2000,
+            "in a fault": near_a_fault(seat.at[phase.start], seat.at[phase.end]),
+        }
+        return [name for name, is_so in all_of.items() if is_so]
+
+    return of
 
 
-if __name__ == "__main__":
-    if len(sys.argv) != 2 or not Path(sys.argv[1]).is_dir():
-        raise SystemExit(__doc__)
-    print(table(Path(sys.argv[1])))
+def why_last(phase: Phase, seats: list[Seat], traits_of: Callable[[Phase, Seat], list[str]]) -> str:
+    """The two traits that the last tenth has most in excess."""
+    last = seats[len(seats) * 9 // 10 :]
+    its, usual = (Counter(name for it in some for name in traits_of(phase, it)) for some in (last, seats))
+    excess = sorted(((its[it] / len(last) - usual[it] / len(seats), it) for it in its), reverse=True)
+    return "; ".join(
+        f"{its[it] / len(last):.0%} {it} ({usual[it] / len(seats):.0%})" for more, it in excess[:2] if more > 0.1
+    )
+
+
+def span(record: Record) -> tuple[float, float]:
+    """From when nine tenths of the most races are on, until they last are."""
+    live = record.live()
+    most = max(it[1] for it in live)
+    peak = [at for at, count in live if count >= 0.9 * most]
+    return peak[0], max(peak[-1], peak[0] + 4000)
+
+
+def phases(record: Record, near_a_fault: Callable[[float, float], bool]) -> str:
+    note_arrivals(record)
+    rows, traits_of = [], traits(record, near_a_fault)
+    for phase in PHASES:
+        if seats := phase.seats(record.seats):
+            limit = median(map(phase.limit, seats)) if phase.limit else 0
+            times = shares(map(phase.took, seats), 50, 90, 99, 100, between=" | ")
+            against = [f"{limit:,.0f}", f"{median(map(phase.took, seats)) / limit:.2f}"] if limit else ["", ""]
+            spent = spending(phase, seats[: len(seats) * 9 // 10 or 1])
+            rows.append(
+                [phase.name, len(seats), times, *against, spent, phase.waits_for, why_last(phase, seats, traits_of)]
+            )
+    heading = (
+        "phase, ms|seats|half|90%|99%|last|limit|half / limit|to 90%: computing, sending, disk, no core, waiting (%)"
+    )
+    return f"{markdown(heading + '|waiting for|the last tenth (and all)', rows)}\n\n{LEGEND}"
+
+
+def overview(record: Record) -> str:
+    launches = [it.at["Launched"] for it in record.seats if it.number == 0]
+    ends = [it for it in record.seats if "Confirmed" in it.at]
+    raced = [it for it in record.seats if "FirstFrame" in it.at]
+    least: defaultdict[str, float] = defaultdict(float)
+    for it in ends:
+        least[it.player.name] += it.at.get("Launched", 0) + 2 * start(it) + COUNTDOWN_MS + racing(it) + trip(it)
+    took = shares((max(it.at["Confirmed"] for it in own) - min(launches) for own in by_player(ends)), 50, 90, 100)
+    unlinked = sum(it.at.get("Linked", float("inf")) > it.at["FirstFrame"] for it in raced)
+    stalls = [
+        [100 * it.summary["stalled_frames"] / it.summary["frames"] for it in race if it.summary.get("frames")]
+        for race in record.races.values()
+    ]
+    return f"""{len(record.players):,} players, {mean(it.hides for it in record.players):.0%} of them hidden, were called to \
+{len(record.races):,} races, with {max(it[1] for it in record.live())} on at once. \
+{sum(not it.race for it in record.seats)} were left in the queue. {unlinked} of {len(raced):,} seats began without a link.
+Half, 90% and all had their last receipt after {took} ms. With no queue the least is {shares((it - min(launches) for it in least.values()), 50, 90, 100)}.
+The median seat has L = {median(map(trip, raced)):.0f}, Q = {median(map(to_relay, raced)):.0f} and R = {median(map(longest, raced)):.0f} ms.
+A press's lag, of one frame in each second, is {shares((ms for it in raced for ms in it.seen("Lag")), 50, 99)} ms at half and 99%. \
+A race's worst stall is {shares((max(it) for it in stalls if it), 50, 90, 99, form=".2f")}% at half, 90% and 99%."""
+
+
+def by_player(seats: list[Seat]) -> list[list[Seat]]:
+    players: dict[str, list[Seat]] = {}
+    for it in seats:
+        players.setdefault(it.player.name, []).append(it)
+    return list(players.values())
+
+
+def regions(record: Record) -> str:
+    rows = []
+    for region in sorted({it.player.machine.host.region for it in record.seats}):
+        own = [it for it in record.seats if it.player.machine.host.region == region]
+        times = [shares(map(it.took, it.seats(own)), 50, 90, 99) for it in (QUEUE, START, RECEIPT)]
+        rows.append([region, shares(map(trip, own), 50), *times])
+    return markdown("half / 90% / 99%, ms|L|queue|call to start ruled|result saved to receipt", rows)
+
+
+def hosts(record: Record, start: float, end: float) -> str:
+    rows = []
+    for role in ROLES:
+        if spent := [it for it in (it.spent(start, end) for it in record.machines if it.host.role == role) if it]:
+            busy = shares((100 - 100 * it["idle"] / it["all"] for it in spent), 50, 100)
+            stolen = shares((100 * it.get("stolen", 0) / it["all"] for it in spent), 50, 100)
+            cores = {name: sum(it.get(name, 0) for it in spent) for name in PROGRAMS}
+            programs = ", ".join(f"{name} {it:.1f}" for name, it in cores.items() if it >= 0.05)
+            rows.append([role, len(spent), f"{sum(it['all'] for it in spent):.0f}", busy, stolen, programs])
+    return markdown("at the peak|hosts|cores|busy, %: median / most|of which stolen|cores used by", rows)
+
+
+def loads(record: Record) -> str:
+    """Each prints its figures every 5 s."""
+    seconds: dict[int, list[list[int]]] = {}
+    for log in (it.folder / "load.log" for it in record.machines if it.host.role == "load"):
+        for line in re.findall(r"^(?: +\d+){14}$", log.read_text() if log.exists() else "", re.MULTILINE):
+            second, *figures = map(int, line.split())
+            seconds.setdefault(second, []).append(figures)
+    rows = [
+        [
+            second,
+            *(f"{sum(it[n] for it in each):,}" for n in range(3)),
+            *(shares((it[n] for it in each), 50) for n in (4, 5, 7, 8)),
+        ]
+        for second, each in sorted(seconds.items())
+    ]
+    heading = (
+        "the load, at second|rosters/s|results/s|retries/s|the median load's roster, ms: half|99%|its receipt: half|99%"
+    )
+    return markdown(heading, rows) if rows else ""

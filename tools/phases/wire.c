@@ -1,6 +1,7 @@
 // wire NAMESPACE:REGION:DELAY_MS:JITTER_MS:LOSS_PERCENT...: joins network namespaces with delay and loss, where the kernel has no netem.
 //
 // The nth, from 1, gets the device `wire`, and all packets for an address that ends in n. Its values apply to what it sends.
+// A line `REGION MS` on its input cuts that region off from the others for so long. It ends with its input.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <linux/if.h>
@@ -26,8 +27,9 @@ typedef struct Packet {
 
 static struct { int region; double delay_ms, jitter_ms, loss_percent; } lines[MOST];
 static struct { Packet *first, *last; } queues[MOST][MOST];
-static struct pollfd devices[MOST];
-static int count;
+static struct pollfd devices[MOST + 1];
+static int waiting[MOST], count, cut_region;
+static double cut_until_ms;
 
 static double now_ms(void) {
     struct timespec now;
@@ -51,12 +53,14 @@ static void take(int from) {
     for (int size; (size = read(devices[from].fd, bytes, sizeof bytes)) > LAST_OF_DESTINATION;) {
         int to = bytes[LAST_OF_DESTINATION] - 1;
         if (bytes[0] >> 4 != 4 || to < 0 || to >= count || drand48() * 100 < lines[from].loss_percent) continue;
+        if ((lines[from].region == cut_region) != (lines[to].region == cut_region) && now_ms() < cut_until_ms) continue;
         double way_ms = lines[from].delay_ms + drand48() * lines[from].jitter_ms;
         Packet *packet = malloc(sizeof(Packet) + size);
         *packet = (Packet){0, now_ms() + way_ms + BETWEEN_REGIONS_MS[lines[from].region][lines[to].region], size};
         memcpy(packet->bytes, bytes, size);
         *(queues[from][to].first ? &queues[from][to].last->next : &queues[from][to].first) = packet;
         queues[from][to].last = packet;
+        waiting[from]++;
     }
 }
 
@@ -65,6 +69,7 @@ static void deliver(int from) {
     for (int to = 0; to < count; to++)
         for (Packet *packet; (packet = queues[from][to].first) && packet->due_ms <= now; free(packet)) {
             queues[from][to].first = packet->next;
+            waiting[from]--;
             (void)!write(devices[to].fd, packet->bytes, packet->size);
         }
 }
@@ -73,13 +78,20 @@ int main(int words, char **word) {
     if ((count = words - 1) > MOST) return fputs("too many namespaces\n", stderr), 2;
     for (int at = 0; at < count; at++)
         if (plug_in(at, word[at + 1])) return perror(word[at + 1]), 2;
+    // A busy machine would else add to every delay.
+    if (sched_setscheduler(0, SCHED_FIFO, &(struct sched_param){1})) perror("the wire has no priority");
     puts("ready");
     fflush(stdout);
+    devices[count] = (struct pollfd){STDIN_FILENO, POLLIN};
     for (;; usleep(250)) {
-        poll(devices, count, 0);
+        poll(devices, count + 1, 0);
+        if (devices[count].revents) {
+            if (scanf("%d %lf", &cut_region, &cut_until_ms) != 2) return 0;
+            cut_until_ms += now_ms();
+        }
         for (int at = 0; at < count; at++) {
             if (devices[at].revents) take(at);
-            deliver(at);
+            if (waiting[at]) deliver(at);
         }
     }
 }

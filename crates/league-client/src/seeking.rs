@@ -45,7 +45,7 @@ pub enum Step {
 }
 
 impl Seeker {
-    /// A delay that the entry has already stands in place of what is measured.
+    /// A delay that the entry has already stands in place of what is measured. If it has all, nothing is timed.
     pub fn new(client: &Client, key: &SecretKey, entry: Entry) -> Seeker {
         Seeker {
             client: client.clone(),
@@ -112,7 +112,8 @@ impl Seeker {
 
     async fn take_bearings(&mut self) -> Result<(), Error> {
         let sites = self.client.about().await?.relays;
-        if sites.is_empty() {
+        if sites.iter().all(|it| self.given.contains_key(&it.name)) {
+            self.is_answered = sites.first().map(|_| true);
             return Ok(());
         }
         if self.is_answered.is_none() && self.client.bearings().delays(&sites).is_empty() {

@@ -12,6 +12,9 @@ use crate::{
 
 /// A screen that stands still for longer than this is frozen.
 const FREEZE: Duration = Duration::from_millis(250);
+/// The `tracing` target of one frame's lag in each second, and of each wait for a frame that is over [`NOTICED`]. `tools/phases` reads them.
+const SCREEN: &str = "skidline::screen";
+const NOTICED: Duration = Duration::from_millis(60);
 
 /// How a race has gone for one player, small enough to upload. The default is a race that never began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,12 +173,18 @@ impl Summarizer {
             *longest = (*longest).max(still.as_millis() as u32);
             self.counted.freezes += u32::from(still > FREEZE && !*is_counted);
             *is_counted = still > FREEZE;
+            if shown.is_some() && still > NOTICED {
+                tracing::debug!(target: SCREEN, ms = still.as_millis(), "Stood");
+            }
         }
         let Some(shown) = shown else { return };
         self.moved = Some((now, false));
         self.counted.frames += 1;
         while let Some((_, read_at)) = self.unshown.pop_front_if(|it| it.0 <= shown) {
             self.lag_ms.add((now - read_at).as_secs_f64() * 1e3);
+            if self.lag_ms.1.is_multiple_of(60) {
+                tracing::debug!(target: SCREEN, ms = (now - read_at).as_millis(), "Lag");
+            }
         }
         for (seat, link) in stats.links.iter().filter_map(|(seat, it)| Some((seat, (*it)?))) {
             self.loss.add(link.loss.into());

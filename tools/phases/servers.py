@@ -1,0 +1,134 @@
+"""The parts of the hosts that stay up. The league's own are started by tools/league/host.py."""
+
+import ipaddress
+import os
+import shlex
+import signal
+import socket
+import subprocess
+import sys
+import time
+from argparse import Namespace
+from contextlib import suppress
+from pathlib import Path
+
+from job import HERE, PORTS, Host
+from part import Part, round_trip_ms, until
+
+# As the stack's Patroni waits, in deploy/templates/database.yml.
+FAILOVER_SECONDS = 8
+
+
+def network(part: Part) -> ipaddress.IPv4Network:
+    """The smallest that has every host, of those whose names are known by now."""
+    around = ipaddress.IPv4Network(f"{part.address}/24", strict=False)
+    for host in part.job.hosts:
+        with suppress(OSError):
+            while ipaddress.IPv4Address(socket.gethostbyname(host.name)) not in around:
+                around = around.supernet()
+    return around
+
+
+def league_host(part: Part, *words: object) -> str:
+    job = part.job
+    env = {
+        "LEAGUE": part.programs / "skidline-league",
+        "KEY": job.folder / "league.key",
+        "PEM": job.folder / "proxy.pem",
+        "SKIDLINE_RELAY_SECRET": job.relay_secret,
+        "LOGS": part.out,
+        "STATE": part.data,
+        "PORT": PORTS.get(part.host.role, 0),
+        # A standby copies its primary's settings.
+        "LISTEN": "0.0.0.0" if part.host.role == "database" else part.address,
+        "NETWORK": network(part),
+    }
+    own = {name: it for name, it in os.environ.items() if not name.lower().endswith("_proxy")}
+    command = [sys.executable, "-B", str(HERE.parent / "league/host.py"), *map(str, words)]
+    done = subprocess.run(
+        command, env=own | {k: str(v) for k, v in env.items()}, stdout=subprocess.PIPE, text=True, check=True
+    )
+    return done.stdout.strip()
+
+
+def ask(database: Host, text: str) -> str:
+    """Nothing if it fails."""
+    url = f"postgres://postgres@{database.at}/postgres?connect_timeout=2"
+    return subprocess.run(
+        ["psql", "-XAtq", "-c", text, url], capture_output=True, text=True, check=False
+    ).stdout.strip()
+
+
+def database(part: Part, given: Namespace) -> None:
+    primary, *standbys = part.job.all("database")
+    if part.host == primary:
+        league_host(part, "primary", given.filled)
+        ask(primary, "CREATE TABLE is_filled ()")
+        signal.pause()
+    until("the primary is filled", lambda: ask(primary, "SELECT count(*) FROM is_filled"))
+    league_host(part, "standby", primary.at)
+    heard = time.monotonic()
+    while time.monotonic() - heard < FAILOVER_SECONDS:
+        heard = time.monotonic() if round_trip_ms(primary.at, 0.5) else heard
+        time.sleep(0.25)
+    # Both choose alike: a standby that is promoted meanwhile still says how much it had received.
+    received = "SELECT pg_last_wal_receive_lsn() - '0/0'"
+    best = max(standbys, key=lambda it: int(ask(it, received) or 0))
+    if best == part.host:
+        ask(best, "ALTER SYSTEM SET synchronous_standby_names = '*'")
+        ask(best, "SELECT pg_reload_conf()")
+        print("promoted at", league_host(part, "promote"), flush=True)
+    else:
+        until("the other is promoted", lambda: ask(best, "SELECT pg_is_in_recovery()") == "f")
+        ask(part.host, f"ALTER SYSTEM SET primary_conninfo = 'host={best.name} user=postgres'")
+        ask(part.host, "ALTER SYSTEM SET wal_retrieve_retry_interval = '500ms'")
+        ask(part.host, "SELECT pg_reload_conf()")
+    signal.pause()
+
+
+def copy(part: Part, given: Namespace) -> None:
+    job, databases = part.job, part.job.all("database")
+    following = "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'"
+    until("the standbys follow", lambda: ask(databases[0], following) == str(len(databases) - 1))
+    flags = [f"--seconds={job.seconds}", *shlex.split(given.copy_flags)]
+    flags += [f"--relay={it.region}=turn:{it.at}" for it in job.all("relay")]
+    flags += [f"--introducer=http://{it.name}:{PORTS['introducer']}" for it in job.all("proxy")]
+    league_host(part, "copy", job.list_of("database"), *flags)
+    signal.pause()
+
+
+def proxy(part: Part, _: Namespace) -> None:
+    """It listens once every copy does. An introducer runs beside it."""
+    (part.data / "page").mkdir(exist_ok=True)
+    (part.data / "page/index.html").touch()
+    serve = ["serve", "--listen", f"{part.address}:{PORTS['introducer']}", "--page", part.data / "page"]
+    part.start([part.programs / "skidline-online", *serve], part.out / "introducer.log")
+    until("the copies listen", lambda: all(round_trip_ms(it.at) for it in part.job.all("copy")))
+    league_host(part, "proxy", part.job.list_of("copy"))
+    signal.pause()
+
+
+def relay(part: Part, _: Namespace) -> None:
+    """With the settings that are shipped. But players may be on a private network, where those forbid them."""
+    own = f"--static-auth-secret {part.job.relay_secret} -L {part.address} -E {part.address} --no-tls -l stdout"
+    own += f" -m {min(os.cpu_count() or 1, 8)} --pidfile {part.data}/pid --db {part.data}/users"
+    addresses = network(part)
+    words = ["turnserver", "-c", HERE.parents[1] / "crates/webrtc/turnserver.conf", *own.split()]
+    part.start([*words, f"--allowed-peer-ip={addresses[0]}-{addresses[-1]}"], part.data / "relay.log").wait()
+
+
+def load(part: Part, given: Namespace) -> None:
+    """Its results come from one race's length after the players begin, until their last races end."""
+    job, number, count = part.job, part.job.number(part.host), len(part.job.all("load"))
+    regions = ",".join(sorted({it.region for it in job.all("relay")}))
+    seconds = max(5, (given.races - 1) * job.seconds)
+    flags = f"--rate={-(-given.rate // count)} --race={job.seconds} --ramp={given.ramp} --seconds={seconds} --regions={regions}"
+    flags += f" --players={given.filled * number // count}..{given.filled * (number + 1) // count}"
+    url = f"https://{job.proxy_for(part.host).at}"
+    until("the proxy listens", lambda: round_trip_ms(job.proxy_for(part.host).at))
+    time.sleep(max(0, given.at - time.time()))
+    league_host(part, "load", "load", url, job.list_of("database"), *flags.split(), *shlex.split(given.load_flags))
+    status = Path("/proc", (part.data / "load.pid").read_text(), "stat")
+    with suppress(OSError):
+        while ") Z" not in status.read_text():
+            time.sleep(0.5)
