@@ -111,6 +111,6 @@ Anyone can still try a relay's 16,000 ports, each at the price of its own limit.
 
 `native/wire/tests.rs` has restarts, moves, twins and repeated checks on a virtual clock. In `.ci/nat`, `league_alone` races with no introducer to be had, and `league_both_restart` needs one.
 
-`demand::a_link_that_comes_to_depend…` of `.ci/relays` failed once in 96 runs, and took 76 s once. The test was wrong: it waited for 30 datagrams from a relay to its client, to learn which relay carried the link. If each end sends by its own relay to the other's home, only checks come that way. It now counts both ways.
+`demand::a_link_that_comes_to_depend…` of `.ci/relays` failed once in 96 runs, and took 76 s once. The test was wrong: it waited for 30 datagrams from a relay to its client, to learn which relay carried the link. If each end sends by its own relay to the other's home, only checks come that way. It now counts both ways, and 192 runs took 16 to 19 s.
 
 `mixed` of `.ci/browsers` failed once, at a load of 190: a tab's thread stood for 80 ms in mid race, and it lost one input.
