@@ -24,7 +24,7 @@ static void check(SkidlineCode code) {
 
 // ---- The transport. The library calls `send_to` and `receive` on its own threads.
 
-// Each sends on a connection that it has dialled, and reads those that it has accepted. It needn't know whose those are.
+// Each dials all the others, reads every connection, and sends on the newest. So one who has restarted is reached as soon as it dials.
 static std::atomic<HSteamNetConnection> links[SKIDLINE_MAX_SEATS];
 static HSteamNetPollGroup incoming;
 static int me, seats, first_port;
@@ -40,6 +40,9 @@ static void connection_changed(SteamNetConnectionStatusChangedCallback_t *change
     if (state == k_ESteamNetworkingConnectionState_Connecting && change->m_info.m_hListenSocket) {
         SteamNetworkingSockets()->AcceptConnection(change->m_hConn);
         SteamNetworkingSockets()->SetConnectionPollGroup(change->m_hConn, incoming);
+        // On Steam, look its SteamID up in the lobby. That is proved, where this is only its word.
+        const char *name = change->m_info.m_identityRemote.GetGenericString();
+        if (name && unsigned(atoi(name)) < unsigned(seats)) links[atoi(name)] = change->m_hConn;
     } else if (state == k_ESteamNetworkingConnectionState_ClosedByPeer || state == k_ESteamNetworkingConnectionState_ProblemDetectedLocally) {
         SteamNetworkingSockets()->CloseConnection(change->m_hConn, 0, nullptr, false);
         for (auto &link : links)
@@ -47,12 +50,13 @@ static void connection_changed(SteamNetConnectionStatusChangedCallback_t *change
     }
 }
 
-// Also dials again, so that a player who has crashed can rejoin.
 static void keep_links() {
     SteamNetworkingSockets()->RunCallbacks();
     for (int place = 0; place < seats; place++)
-        if (place != me && links[place] == k_HSteamNetConnection_Invalid)
+        if (place != me && links[place] == k_HSteamNetConnection_Invalid) {
             links[place] = SteamNetworkingSockets()->ConnectByIPAddress(address_of(place), 0, nullptr);
+            SteamNetworkingSockets()->SetConnectionPollGroup(links[place], incoming);
+        }
 }
 
 static void send_to(void *, uint8_t place, const uint8_t *bytes, size_t size) {
@@ -70,11 +74,10 @@ static size_t receive(void *, uint8_t *bytes) {
 
 static void open_sockets() {
     SteamNetworkingErrMsg why;
-    if (!GameNetworkingSockets_Init(nullptr, why)) fprintf(stderr, "%s\n", why), exit(1);
+    SteamNetworkingIdentity identity;
+    identity.SetGenericString(std::to_string(me).c_str());
+    if (!GameNetworkingSockets_Init(&identity, why)) fprintf(stderr, "%s\n", why), exit(1);
     SteamNetworkingUtils()->SetGlobalCallback_SteamNetConnectionStatusChanged(connection_changed);
-    // Well within a race's rejoin window.
-    SteamNetworkingUtils()->SetGlobalConfigValueInt32(k_ESteamNetworkingConfig_TimeoutConnected, 2000);
-    SteamNetworkingUtils()->SetGlobalConfigValueInt32(k_ESteamNetworkingConfig_TimeoutInitial, 2000);
     incoming = SteamNetworkingSockets()->CreatePollGroup();
     if (!SteamNetworkingSockets()->CreateListenSocketIP(address_of(me), 0, nullptr)) fputs("can't listen\n", stderr), exit(1);
 }

@@ -1,4 +1,4 @@
-# The example, which also says what it has been told. With --quits it leaves the cup's last race, and with --bug its physics goes wrong once.
+# The example, which also says what it has been told. With --quits it leaves the cup's last race, with --closes its window is closed, and with --bug its physics goes wrong once.
 extends "../main.gd"
 
 var counts := {"effect_predicted": 0, "effect_confirmed": 0, "effect_cancelled": 0, "corrected": 0, "settled": 0}
@@ -17,7 +17,6 @@ func _init() -> void:
 		game = Buggy.new()
 	game.laps = 2
 	party.cup_races = int(OS.get_environment("RACES"))
-	party.hide_address = "--hide" in OS.get_cmdline_user_args()
 	party.trace = true
 
 
@@ -26,6 +25,7 @@ func begin(started: SkidlineRace) -> void:
 	for name: String in counts:
 		race.connect(name, func(_one: Variant, _other: Variant) -> void: counts[name] += 1)
 	race.settled.connect(settle)
+	race.seat_ruled.connect(func(seat: int, ruling: Dictionary) -> void: print("seat ", seat, " is ruled ", ruling))
 	race.done.connect(func() -> void: print("summary ", JSON.stringify(race.summary().merged(counts))))
 	if "league" not in args:
 		party.send("good luck".to_utf8_buffer())
@@ -37,3 +37,7 @@ func settle(frame: int, _state: Dictionary) -> void:
 	print("frame 200 of race ", party.cup().get("raced", 1), " is final")
 	if "quits" in args and party.cup().raced == party.cup().races:
 		race.leave()
+	if "closes" in args:
+		# As the engine does it.
+		get_tree().root.propagate_notification.call_deferred(NOTIFICATION_WM_CLOSE_REQUEST)
+		get_tree().quit.call_deferred()
