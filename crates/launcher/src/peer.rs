@@ -132,19 +132,26 @@ fn talk<T: Transport>(
             peer.session_mut().see_off_spectators();
             return Ok(is_whole);
         };
-        let asleep = now();
-        let (due, at_work) = (wake.at.max(asleep), holds.handle_sleep(asleep, wake.at));
-        if peer.session().racer.has_one_thread() {
-            thread::sleep(wake.at - now());
-        } else {
-            peer.wait(wake)?;
+        let mut next = peer.session_mut().racer.tick_screen(wake).or(Some(wake));
+        while let Some(wake) = next {
+            let asleep = now();
+            let (due, at_work) = (wake.at.max(asleep), holds.handle_sleep(asleep, wake.at));
+            if peer.session().racer.has_one_thread() {
+                thread::sleep(wake.at - now());
+            } else {
+                peer.wait(wake)?;
+            }
+            // Being stopped is a fault of the scenario, not of the machine's scheduler.
+            let (is_fault, woken) = (was_paused(), now());
+            if !is_fault {
+                lateness.record(due, woken);
+            }
+            let held =
+                at_work.into_iter().chain(holds.handle_wake(woken)).chain(game_holds.try_iter());
+            held.filter(|_| !ended).for_each(|line| peer.session_mut().trace.write(&line));
+            // What cuts a sleep short is a signal, and may be a cue.
+            let is_calm = !is_fault && woken >= due;
+            next = is_calm.then(|| peer.session_mut().racer.tick_screen(wake)).flatten();
         }
-        // Being stopped is a fault of the scenario, not of the machine's scheduler.
-        let (is_fault, woken) = (was_paused(), now());
-        if !is_fault {
-            lateness.record(due, woken);
-        }
-        let held = at_work.into_iter().chain(holds.handle_wake(woken)).chain(game_holds.try_iter());
-        held.filter(|_| !ended).for_each(|line| peer.session_mut().trace.write(&line));
     }
 }

@@ -157,6 +157,19 @@ impl<M: Machine> Driver<M> {
         }
     }
 
+    /// With no display and no news from the node: shows a frame that is due, gets the next ready, and says when to come back.
+    pub(super) fn draw_alone(&mut self, began: Time) -> Option<Wake> {
+        let now = self.clock.read(began);
+        if self.wake(now)?.at <= now {
+            self.draw(began, began);
+        }
+        // Behind a long cushion the next frame is planned already, and seems to wait for a datagram until it is simulated.
+        if self.wake(now)?.on_datagram {
+            self.draw(began, began);
+        }
+        self.wake(now)
+    }
+
     /// With no display, when the simulation wants to run again, by the seat's clock.
     pub(super) fn wake(&self, now: Time) -> Option<Wake> {
         self.simulation.wake(now).filter(|_| self.hitches == 0)
