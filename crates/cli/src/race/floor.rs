@@ -1,8 +1,10 @@
-//! The floor: bare UDP peers that run beside a run's races, to hold their CPU against.
+//! The floor: bare UDP peers and model peers that run beside a run's races, to hold their CPU against.
 //!
 //! A bare peer does the least that any peer must: it wakes once a frame, reads what has come in one
-//! system call, and sends to the seven others in another. What that costs moves a lot with the
-//! machine's load, so only a ratio from one run means anything.
+//! system call, and sends to the seven others in another. A model peer also does the protocol's cryptography.
+//! What that costs moves a lot with the machine's load, so only a ratio from one run means anything.
+
+mod model;
 
 use std::io::{self, IoSlice, IoSliceMut, PipeReader};
 use std::net::SocketAddrV4;
@@ -18,8 +20,10 @@ use skidline_launcher::system::{bind, cpu_time, die_with, explain, this_program}
 use skidline_sync::{FRAMES_PER_SECOND, USUAL_SEATS};
 use skidline_terminal::say;
 
-/// One race of bare peers runs for every this many real ones, so that they add little load.
-const RACES_FOR_EACH: usize = 20;
+use model::{Controls, Model};
+
+/// One race of each kind runs for every this many real ones, so that they add little load.
+const RACES_FOR_EACH: usize = 50;
 /// About as long as a real peer's datagrams on a calm network.
 const DATAGRAM: [u8; 80] = [0; 80];
 
@@ -28,14 +32,46 @@ pub struct BareArgs {
     launcher_pid: u32,
     frames: u32,
     others: Vec<SocketAddrV4>,
+    #[arg(long)]
+    model: Option<Controls>,
 }
 
-/// Bare peers under way. Each writes its share of a core, in percent, to the pipe when it ends.
-pub struct Floor(PipeReader);
+/// Both kinds, under way.
+pub struct Floor {
+    bare: Peers,
+    models: Peers,
+}
 
 impl Floor {
-    /// Starts them. The launcher reaps them along with its own processes.
+    /// Starts them. The models have a stick if every race has one.
     pub fn start(plans: &[Plan]) -> Result<Floor> {
+        let has_stick = plans.iter().all(|plan| plan.scenario.game.stick_bits > 0);
+        let model = ["--model", if has_stick { "stick" } else { "button" }];
+        Ok(Floor { bare: Peers::start(plans, &[])?, models: Peers::start(plans, &model)? })
+    }
+
+    /// Waits for them to end, and prints their means beside that of each scenario's peers.
+    pub fn announce(self, summary: &Summary) -> Result<()> {
+        let ((floor, count), (model, _)) = (self.bare.mean()?, self.models.mean()?);
+        say!("\nfloor: {floor:.3}% of a core for each of {count} bare UDP peers");
+        say!("model: {model:.3}% for as many that also sign, check and seal as the protocol must");
+        for (name, tally) in &summary.scenarios {
+            let cpu = tally.mean_cpu_percent.get();
+            let [floors, models] = [floor, model].map(|it| cpu / it);
+            say!(
+                "  {name}: {cpu:.3}% for each peer, {floors:.2} times the floor and {models:.2} times the model"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Those of one kind. Each writes its share of a core, in percent, to the pipe when it ends.
+struct Peers(PipeReader);
+
+impl Peers {
+    /// The launcher reaps them along with its own processes.
+    fn start(plans: &[Plan], kind: &[&str]) -> Result<Peers> {
         let (reader, writer) = io::pipe()?;
         let seconds = plans.iter().map(|plan| plan.scenario.seconds).fold(0.0, f64::max);
         let frames = (seconds * f64::from(FRAMES_PER_SECOND)) as u32;
@@ -45,6 +81,7 @@ impl Floor {
             let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
             for (socket, own) in sockets.into_iter().zip(&addresses) {
                 this_program("bare-peer")?
+                    .args(kind)
                     .args([std::process::id(), frames].map(|number| number.to_string()))
                     .args(addresses.iter().filter(|&it| it != own).map(ToString::to_string))
                     .stdin(OwnedFd::from(socket))
@@ -53,24 +90,18 @@ impl Floor {
                     .map_err(explain)?;
             }
         }
-        Ok(Floor(reader))
+        Ok(Peers(reader))
     }
 
-    /// Waits for them to end, and prints their mean beside that of each scenario's peers.
-    pub fn announce(self, summary: &Summary) -> Result<()> {
+    /// Waits for them to end, and gives their mean and their number.
+    fn mean(self) -> Result<(f64, usize)> {
         let shares = io::read_to_string(self.0)?;
         let shares = shares.lines().map(str::parse).collect::<Result<Vec<f64>, _>>()?;
-        let floor = shares.iter().sum::<f64>() / shares.len() as f64;
-        say!("\nfloor: {floor:.3}% of a core for each of {} bare UDP peers", shares.len());
-        for (name, tally) in &summary.scenarios {
-            let cpu = tally.mean_cpu_percent.get();
-            say!("  {name}: {cpu:.3}% for each peer, {:.2} times the floor", cpu / floor);
-        }
-        Ok(())
+        Ok((shares.iter().sum::<f64>() / shares.len() as f64, shares.len()))
     }
 }
 
-/// One bare peer, with its socket as standard input.
+/// One peer of either kind, with its socket as standard input.
 pub fn bare_peer(args: BareArgs) -> Result<ExitCode> {
     const BATCH: usize = 2 * USUAL_SEATS;
     die_with(args.launcher_pid)?;
@@ -80,6 +111,7 @@ pub fn bare_peer(args: BareArgs) -> Result<ExitCode> {
     let mut sending = MultiHeaders::preallocate(others.len(), None);
     let mut receiving = MultiHeaders::<SockaddrIn>::preallocate(BATCH, None);
     let mut buffers = [DATAGRAM; BATCH];
+    let mut model = args.model.map(Model::new).transpose()?;
     let (began, cpu_before) = (Instant::now(), cpu_time());
     for frame in 1..=args.frames {
         let due = began + Duration::from_secs(frame.into()) / FRAMES_PER_SECOND as u32;
@@ -87,6 +119,7 @@ pub fn bare_peer(args: BareArgs) -> Result<ExitCode> {
         let mut slices = buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
         // It fails when nothing has come.
         let _ = recvmmsg(socket, &mut receiving, &mut slices, MsgFlags::MSG_DONTWAIT, None);
+        model.iter_mut().try_for_each(|it| it.beat(frame))?;
         sendmmsg(socket, &mut sending, &datagrams, &others, [], MsgFlags::empty())
             .context("a bare peer can't send")?;
     }
