@@ -36,7 +36,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [button-through-a-stall](button-through-a-stall.md) | Inputs are signed on through a stall. |
 | | [cushion](cushion.md), [rare waits](rare-waits.md), [quicker verdicts](quicker-verdicts.md), [display](display.md), [downloads](downloads.md), [slow games](slow-games.md), [ahead of the clock](ahead-of-the-clock.md) | When to show a frame, and how to on a real display. |
 | | [redundancy](redundancy.md), [queues](queues.md), [scheduler](scheduler.md) | Second copies and relays, and what goes when a line is full. |
-| **Cost** | [upload](upload.md), [packing](packing.md), [cpu](cpu.md), [wake-ups and bytes](wake-ups-and-bytes.md), [deleted rules](deleted-rules.md), [density](density.md), [cold peers](cold-peers.md), [relay logins](relay-logins.md), [a tab's upload](tab-upload.md) | What a player pays, and what was saved. |
+| **Cost** | [upload](upload.md), [packing](packing.md), [cpu](cpu.md), [wake-ups and bytes](wake-ups-and-bytes.md), [deleted rules](deleted-rules.md), [density](density.md), [half pace](half-pace.md), [cold peers](cold-peers.md), [relay logins](relay-logins.md), [a tab's upload](tab-upload.md) | What a player pays, and what was saved. |
 | **For a studio** | [api](api.md), [own-game](own-game.md), [engines](engines.md), [godot](godot.md) | The interface, its errors, Bevy, C, C# and Godot, and the paced check. |
 | | [own-races](own-races.md) | A `Player` traces by wrapping its game, and the workbench races any game as real processes. |
 | | [desyncs](desyncs.md) | Keep a budget of states between checkpoints, so that a folder shows the first wrong frame. |

@@ -77,6 +77,15 @@
 // Shows frames as they are decided. A seat that is cut off and put out can have 30 more replaced. Not for ranked races.
 #define SkidlineFINALITY_EAGER 2
 
+// The default: sixty times a second.
+#define SkidlinePACE_FULL 0
+
+// Thirty times a second: a third less upload, for 2 to 4 frames of lag. The screen still shows every frame.
+#define SkidlinePACE_HALF 1
+
+// Half while the machine keeps waking it late. For a machine that many peers share.
+#define SkidlinePACE_ADAPTIVE 2
+
 // The library sends no longer datagram.
 #define SKIDLINE_MAX_DATAGRAM 1200
 
@@ -465,6 +474,8 @@ typedef struct {
   uint8_t finality;
   // The most frames of the input delay that this peer's screen takes back, as far as frames come early. See docs/responsive.md.
   uint8_t max_lead;
+  // How often this peer wakes and sends: one of the three `SKIDLINE_PACE` values. Each may have its own.
+  uint8_t pace;
 } SkidlineConfig;
 
 // With skidline_league_seats, all that a league's race is made from. Every seat has the same, but for `seat` and `is_rejoin`.

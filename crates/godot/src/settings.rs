@@ -46,6 +46,7 @@ pub fn config(mut config: Config, changes: &VarDictionary) -> Result<Config, Fai
             "max_extra_delay" => config.max_extra_delay = read(name, value)?,
             "max_lead" => config.max_lead = read(name, value)?,
             "finality" => config.finality = read(name, value)?,
+            "pace" => config.pace = read(name, value)?,
             _ => return Err(format!("a race has no setting called {name}").into()),
         }
     }

@@ -19,7 +19,7 @@ pub mod check;
 /// The code under test. `tests/mutants.rs` builds `check` again over a damaged copy of it.
 mod code {
     pub use skidline_sync::wire::{
-        Absentees, Accord, Agreement, Ballot, Checkpoints, Complaint, Echoes, Evidence, Halt,
+        Absentees, Accord, Agreement, Ballot, Checkpoints, Complaint, Echoes, Evidence, Gait, Halt,
         Halts, History, Holdings, Line, Loose, Observation, Opinion, Progress, Prospect, Roll,
         Rules, Wait, Witness, count, had, holdings, is_firm, prospects,
     };

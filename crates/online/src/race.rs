@@ -62,6 +62,7 @@ pub struct Entrant<'a> {
     /// This process's own.
     pub life: Life,
     pub is_traced: bool,
+    pub pace: skidline_sync::Pace,
     pub on_ending: OnEnding,
 }
 
@@ -75,7 +76,7 @@ pub fn run_heat(
     ways: &mut Ways,
     locker: &mut Locker,
     heat: &Heat,
-    Entrant { launch, life, is_traced, on_ending }: Entrant,
+    Entrant { launch, life, is_traced, pace, on_ending }: Entrant,
     screen: &mut Screen,
     is_past: impl FnOnce(&Ways, &Locker, &mut Player<Watched>, &mut Screen) -> Result<bool>,
 ) -> Result<Exit> {
@@ -90,7 +91,7 @@ pub fn run_heat(
         card,
         roster,
         folder,
-        config: card.config(),
+        config: Config { pace, ..card.config() },
         called_off_at: None,
         is_traced,
         lingers_apart: false,

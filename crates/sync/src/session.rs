@@ -34,7 +34,7 @@ impl<G: Game> Session<G> {
 
     /// The two halves, before the first tick. They share nothing: pass each one's messages to the other.
     pub fn split(self, schedule: Schedule) -> (Node, Simulation<G>) {
-        (self.node, self.simulation.on(schedule))
+        (self.node.on(schedule), self.simulation.on(schedule))
     }
 
     /// As [`Node::receive`].

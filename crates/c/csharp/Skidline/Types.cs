@@ -47,9 +47,12 @@ namespace Skidline
         public byte MaxExtraDelay;
         public Finality Finality;
         public byte MaxLead;
+        public Pace Pace;
     }
 
     public enum Finality : byte { Strict, Trusting, Eager }
+
+    public enum Pace : byte { Full, Half, Adaptive }
 
     public struct Refresh
     {

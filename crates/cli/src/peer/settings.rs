@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use skidline_lab::scenario::{ConfigSpec, GameSpec, Scenario};
-use skidline_sync::Config;
+use skidline_sync::{Config, Pace};
 
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Settings {
@@ -34,6 +34,12 @@ pub struct Settings {
     #[arg(long, default_value_t = usual_delay())]
     #[serde(default = "usual_delay")]
     input_delay: u8,
+    /// How often it wakes and sends: full, half, or adaptive, which is half while the machine keeps waking it late.
+    // Half saves a third of the CPU and upload. It is off since it adds lag. Turn it on for a thin line, or as adaptive
+    // for many peers on one machine. See `journal/half-pace.md`.
+    #[arg(long, default_value = "full")]
+    #[serde(default)]
+    pace: Pace,
 }
 
 fn usual_delay() -> u8 {
@@ -46,7 +52,8 @@ impl Settings {
         let Settings { state_bytes, presses_per_s, stick_bits, display_hz, .. } = *self;
         let game =
             GameSpec { state_bytes, presses_per_s, stick_bits, display_hz, ..GameSpec::default() };
-        let config = ConfigSpec { input_delay: self.input_delay, ..ConfigSpec::default() };
+        let pace = Some(self.pace).filter(|&it| it != Pace::Full);
+        let config = ConfigSpec { input_delay: self.input_delay, pace, ..ConfigSpec::default() };
         let scenario =
             Scenario { seconds: self.seconds.into(), game, config, ..Scenario::default() };
         Ok(Scenario::parse(&scenario.to_toml())?)
@@ -54,11 +61,11 @@ impl Settings {
 
     pub fn config(&self) -> Config {
         let lobby_wait = Duration::from_secs(self.lobby_seconds);
-        Config { lobby_wait, input_delay: self.input_delay, ..Config::default() }
+        Config { lobby_wait, input_delay: self.input_delay, pace: self.pace, ..Config::default() }
     }
 
     /// The flags that give a `peer` these settings.
-    pub fn flags(&self) -> [String; 7] {
+    pub fn flags(&self) -> [String; 8] {
         let Settings {
             seconds,
             state_bytes,
@@ -67,6 +74,7 @@ impl Settings {
             lobby_seconds,
             display_hz,
             input_delay,
+            pace,
         } = self;
         [
             format!("--seconds={seconds}"),
@@ -76,6 +84,7 @@ impl Settings {
             format!("--lobby-seconds={lobby_seconds}"),
             format!("--display-hz={display_hz}"),
             format!("--input-delay={input_delay}"),
+            format!("--pace={}", pace.name()),
         ]
     }
 }

@@ -37,7 +37,8 @@ pub fn is_plain(race: &Evidence, seat: Seat) -> bool {
     let is_light = |seat| race.scenario.is_some_and(|it| it.step_cost(seat).as_millis() < 2);
     let calm = time.when(|it| (others - it.calm).is_empty());
     race.seats.len() >= LEAST_SEATS
-        && race.config == ConfigSpec::default()
+        && race.config == ConfigSpec { pace: race.config.pace, ..ConfigSpec::default() }
+        && race.config.pace != Some(skidline_sync::Pace::Half)
         && race.scenario.is_some_and(|it| it.network.jitter_ms <= 25.0)
         && race.seats.iter().all(is_light)
         && others.iter().all(|it| time.is_wired(it))

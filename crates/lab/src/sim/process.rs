@@ -170,6 +170,7 @@ impl Process {
     /// One wake-up.
     pub fn run(&mut self, now: Time, post: &mut Post) -> Tick {
         self.machine.wake(now);
+        self.racer.woken_late(self.scheduler.delay);
         let backlog = self.drain(now, post);
         let outbox = &mut self.outbox;
         let tick = self.racer.tick(|lane, to, datagram| {

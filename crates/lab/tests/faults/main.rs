@@ -13,6 +13,7 @@ mod full_lines;
 mod late_inputs;
 mod leaving;
 mod overlaps;
+mod paces;
 mod partitions;
 mod paths;
 mod poor_lines;

@@ -8,7 +8,7 @@ use skidline_lab::seed::Seed;
 use crate::race::{Race, seat};
 
 /// A race of a file in `scenarios/`, with these settings.
-fn race(name: &str, settings: &[&str]) -> Race {
+pub fn race(name: &str, settings: &[&str]) -> Race {
     let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
     let settings = Vec::from_iter(settings.iter().map(|it| it.parse::<Setting>().unwrap()));
     Race::run(&Plan::new(Scenario::load_all_with(&[path], &settings).unwrap().remove(0), Seed(1)))

@@ -176,6 +176,10 @@ impl Endpoint for Traced {
         self.racer.recall_replay(replay);
     }
 
+    fn woken_late(&mut self, by: Duration) {
+        self.racer.woken_late(by);
+    }
+
     fn await_disk(&mut self, awaits: bool) {
         self.racer.await_disk(awaits);
     }

@@ -38,6 +38,46 @@ pub struct Config {
     /// With 5, players in one city have over 3 frames less lag. It is 0 by default since screens then stall a little more, and their
     /// lag varies with the network. Turn it on unless the game is tuned to one delay. See `journal/ahead-of-the-clock.md`.
     pub max_lead: u8,
+    /// How often this peer wakes and sends. Each may have its own.
+    pub pace: Pace,
+}
+
+/// How often a peer wakes and sends. At *half pace* it takes two beats at a time, and its screen still shows every frame.
+///
+/// The controls are then signed 30 times a second, every other frame a frame early. So no rival waits longer for them.
+/// A peer keeps to full pace in a duel, while its inputs don't count, on one thread, and with a `max_extra_delay` of 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pace {
+    /// Sixty times a second.
+    #[default]
+    Full,
+    /// Thirty times a second, which saves a third of the CPU and over a third of the upload.
+    ///
+    /// It is off since it adds 2 to 4 frames to this player's lag. Turn it on for a metered or thin line, above all with a stick.
+    /// See `journal/half-pace.md`.
+    Half,
+    /// Half while the machine keeps waking it late, and for 20 s after. One machine then holds a third more races.
+    ///
+    /// It is off since it relieves no machine that is busy with other things. Turn it on where many peers share one.
+    /// See `journal/half-pace.md`.
+    Adaptive,
+}
+
+impl Pace {
+    /// Its name in a file or a flag.
+    pub fn name(self) -> &'static str {
+        ["full", "half", "adaptive"][self as usize]
+    }
+}
+
+impl std::str::FromStr for Pace {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Pace, &'static str> {
+        let mut all = [Pace::Full, Pace::Half, Pace::Adaptive].into_iter();
+        all.find(|it| it.name() == name).ok_or("a pace is full, half or adaptive")
+    }
 }
 
 /// How sure of a frame a peer must be. Each may have its own, and risks only its own screen.
@@ -74,6 +114,7 @@ impl Default for Config {
             max_extra_delay: Self::MOST_EXTRA_DELAY,
             finality: Finality::Strict,
             max_lead: 0,
+            pace: Pace::Full,
         }
     }
 }

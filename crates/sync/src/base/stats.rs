@@ -41,7 +41,7 @@ pub struct LineStats {
 /// How a seat's own line is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quality {
-    /// It races with the fixed input delay, and its inputs count.
+    /// It races within a frame of the fixed input delay, and its inputs count.
     Good,
     /// It has taken a longer delay, or some of its inputs have just been dropped.
     Poor,

@@ -33,6 +33,11 @@ impl Cadence {
         (self.fresh, self.beaten, self.leans_late) = (false, now, false);
     }
 
+    /// The next beat is taken with the one after.
+    pub fn handle_put_off(&mut self) {
+        self.beaten += FRAME;
+    }
+
     /// With one thread, the others' clocks are known only to half a frame, so a beat often lies halfway
     /// between two refreshes. A stall shows that the earlier is the wrong one.
     pub fn lean_late(&mut self) {
