@@ -31,10 +31,14 @@ struct Beside {
     // each is a process. Turn it on after a change to watching. See "Two hundred processes" in `journal/watching.md`.
     #[arg(long, value_name = "N", default_value_t = 0)]
     spectators: usize,
-    /// Also run bare UDP peers, and compare the CPU of the real ones with theirs.
-    // It tells the library's CPU from the machine's: a bare peer took 0.45 to 0.52% of a core, and a real one 2.6 to
-    // 2.9 times that. It is off since its processes add load. Turn it on to measure CPU. See "The floor" in
-    // `journal/density.md`.
+    /// Hold back no race, however late the machine wakes its peers.
+    // It shows what overload does, and that every promise holds in it. It is off since all races then stall. Turn it on to
+    // find where a machine breaks. See `journal/density.md`.
+    #[arg(long)]
+    overload: bool,
+    /// Also run bare UDP peers, and models that add the protocol's cryptography, and compare the CPU of the real ones with theirs.
+    // It tells the library's CPU from the machine's: a bare peer takes about 0.5% of a core, and a model 0.9%.
+    // It is off since its processes add load. Turn it on to measure CPU. See "The floor" in `journal/density.md`.
     #[cfg(target_os = "linux")]
     #[arg(long)]
     floor: bool,
@@ -59,6 +63,11 @@ impl Sideshow for Beside {
         }
         self.crowd = (self.spectators > 0).then(|| Crowd::gather(plans, folder, self.spectators));
         Ok(self.crowd.is_some())
+    }
+
+    /// Spectators don't wait long for their race.
+    fn overloads(&self) -> bool {
+        self.overload || self.spectators > 0
     }
 
     fn end(&mut self) -> Result<Vec<(usize, String)>> {

@@ -1,7 +1,8 @@
-//! The launcher: runs all the races of a run at once.
+//! The launcher: runs the races of a run at once, as far as the machine can take them.
 //!
 //! A race is a [`Heat`] with a station for each seat, each with at most one process, which the [`Spawner`] starts.
 
+mod admission;
 mod heat;
 mod progress;
 mod spawner;
@@ -18,41 +19,66 @@ use skidline_net::now;
 use skidline_sync::Time;
 use skidline_terminal::Flag;
 
+use crate::orders::News;
+use admission::Admission;
 pub use heat::Heat;
 use progress::Progress;
 pub use spawner::Spawner;
 
-/// Between two launches, so that starting processes doesn't starve those that already race.
-const LAUNCH_GAP: Duration = Duration::from_millis(10);
 /// How often ended processes are reaped.
 const SWEEP: Duration = Duration::from_millis(100);
 
+/// How a run is launched.
+#[derive(Clone, Copy, Debug)]
+pub struct Manner {
+    /// Its peers feed spectators.
+    pub feeds: bool,
+    /// No race is held back, however late peers are woken.
+    pub overloads: bool,
+}
+
+/// What the launcher saw of a run.
+#[derive(Debug, Default)]
+pub struct Launched {
+    /// The race and a line for each process that crashed and each race that hung.
+    pub troubles: Vec<(usize, String)>,
+    /// The most races that were between their first frame and their last at one moment.
+    pub most_at_once: usize,
+    /// Some had to wait, since peers were woken late.
+    pub has_held_back: bool,
+}
+
 /// Runs the races to their end, recording them under `out`, or returns `None` if interrupted.
-///
-/// Returns the race and a line for each process that crashed and each race that hung.
 pub fn run(
     plans: Vec<Plan>,
     out: &Path,
-    feeds: bool,
+    manner: Manner,
     interrupt: &Flag,
-) -> Result<Option<Vec<(usize, String)>>> {
+) -> Result<Option<Launched>> {
     let (mut spawner, bulletins) = Spawner::new()?;
-    spawner.feeds = feeds;
+    spawner.feeds = manner.feeds;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut admission = Admission::new(if manner.overloads { usize::MAX } else { cores });
     let mut progress = Progress::new(plans.len());
     let mut plans = plans.into_iter().enumerate().peekable();
     let mut field = Field { spawner, heats: BTreeMap::new(), over: 0, troubles: Vec::new() };
-    let (mut next_launch, mut next_sweep) = (now(), now());
+    let (mut next_launch, mut next_sweep, mut most_at_once) = (now(), now(), 0);
     while plans.peek().is_some() || !field.heats.is_empty() {
         if interrupt.take() {
             return Ok(None);
         }
-        if let Some((race, plan)) = plans.next_if(|_| now() >= next_launch) {
+        let mut may_launch = || {
+            let answer = admission.poll_launch(field.heats.len(), field.spawner.count(), now());
+            answer.map_err(|later| next_launch = later).is_ok()
+        };
+        if let Some((race, plan)) = plans.next_if(|_| may_launch()) {
             field.heats.insert(race, Heat::launch(race, plan, out.join(race_name(race)))?);
-            next_launch = now() + LAUNCH_GAP;
         }
         let next_step = field.take_steps()?;
         if now() >= next_sweep {
             field.sweep()?;
+            most_at_once =
+                most_at_once.max(field.heats.values().filter(|it| it.is_racing()).count());
             let under_way: f64 = field.heats.values().map(Heat::progress).sum();
             progress.show(field.over, under_way, field.spawner.count());
             next_sweep = now() + SWEEP;
@@ -61,12 +87,16 @@ pub fn run(
         let wake = others.into_iter().flatten().fold(next_sweep, Time::min);
         for bulletin in bulletins.recv_timeout(wake - now()).into_iter().chain(bulletins.try_iter())
         {
-            if let Some(heat) = field.heats.get_mut(&bulletin.who.race) {
+            // It is no sign that its race is getting anywhere.
+            if let News::WokenLate = bulletin.news {
+                admission.handle_complaint(now());
+            } else if let Some(heat) = field.heats.get_mut(&bulletin.who.race) {
                 heat.hear(bulletin, &field.spawner);
             }
         }
     }
-    Ok(Some(field.troubles))
+    let has_held_back = admission.has_held_back();
+    Ok(Some(Launched { troubles: field.troubles, most_at_once, has_held_back }))
 }
 
 /// The races under way.

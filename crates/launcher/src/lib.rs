@@ -11,4 +11,4 @@ mod shared_line;
 pub mod system;
 mod tail;
 
-pub use launcher::{Heat, Spawner, run};
+pub use launcher::{Heat, Launched, Manner, Spawner, run};

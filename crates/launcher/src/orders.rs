@@ -9,6 +9,7 @@ use std::fs;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skidline_lab::record::{FAULTS_FILE, FaultLine};
@@ -17,6 +18,9 @@ use skidline_sync::{Frame, PerSeat, Seat};
 
 /// The environment variable that holds the orders, as JSON.
 pub const ORDERS: &str = "SKIDLINE_ORDERS";
+
+/// The least time between two [`News::WokenLate`] of one process.
+pub const COMPLAINT_GAP: Duration = Duration::from_millis(400);
 
 /// Where in its race's folder a process that feeds spectators leaves its link.
 pub fn link_file(seat: Seat) -> String {
@@ -71,6 +75,8 @@ pub enum News {
     Showed(Frame),
     /// It settled the last frame.
     Finished,
+    /// The machine keeps waking it late.
+    WokenLate,
 }
 
 impl Bulletin {

@@ -30,6 +30,10 @@ pub trait Hooks<T> {
     fn after_tick(&mut self, _racer: &Traced, _tick: &Tick) -> Result<()> {
         Ok(())
     }
+    /// It is called at each tick for as long as the machine keeps waking this process late.
+    fn woken_late(&mut self) -> Result<()> {
+        Ok(())
+    }
     fn leaving(&mut self) {}
     /// There is a record of abandonment on disk.
     fn abandoned(&mut self) {}
@@ -113,6 +117,9 @@ fn talk<T: Transport>(
         hooks.before_tick(&mut peer)?;
         let tick = peer.tick().context("the socket failed")?;
         hooks.after_tick(peer.session(), &tick)?;
+        if lateness.is_too_late() {
+            hooks.woken_late()?;
+        }
         warnings.update(peer.unsaved());
         let is_unsaved = peer.unsaved().iter().any(|it| it.file == DataFile::Abandonment);
         if peer.abandonment().is_some() && !is_unsaved {

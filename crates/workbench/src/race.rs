@@ -9,6 +9,8 @@ use anyhow::{Result, ensure};
 use skidline_lab::figures::Figure;
 use skidline_lab::record::race_name;
 use skidline_lab::report::Summary;
+use skidline_launcher::{Launched, Manner};
+use skidline_sync::Pace;
 use skidline_terminal::{Flag, say, warn};
 
 use crate::findings::{Findings, point_at, scratch_folder};
@@ -25,6 +27,10 @@ pub trait Sideshow {
     /// Begins before they do, and says whether their peers must feed spectators.
     fn begin(&mut self, _plans: &[Plan], _folder: &Path) -> Result<bool> {
         Ok(false)
+    }
+    /// Whether every race must begin at once, however late that has peers woken.
+    fn overloads(&self) -> bool {
+        false
     }
     /// Ends after they have. Gives the race and a line for each thing that went wrong.
     fn end(&mut self) -> Result<Vec<(usize, String)>> {
@@ -46,15 +52,23 @@ pub fn race<G: Playable>(args: RunArgs, mut sideshow: impl Sideshow) -> Result<E
         Some(out) => out.clone(),
         None => scratch.insert(scratch_folder()?).path().to_owned(),
     };
-    let plans: Vec<_> = (0..run.races).map(|race| run.plan(race).playing::<G>()).collect();
+    // So many peers can relieve the machine for one another.
+    let is_crowd = run.races > std::thread::available_parallelism().map_or(1, usize::from);
+    let plan = |race| {
+        let Plan { mut scenario, seed, .. } = run.plan(race);
+        scenario.config.pace = scenario.config.pace.or(is_crowd.then_some(Pace::Adaptive));
+        Plan::new(scenario, seed).playing::<G>()
+    };
+    let plans: Vec<_> = (0..run.races).map(plan).collect();
     let has_twins = plans.iter().any(|plan| !plan.scenario.twinned().is_empty());
     ensure!(!has_twins, "views: only `sim` can give a seat several processes");
-    let feeds = sideshow.begin(&plans, folder)?;
-    let Some(mut troubles) = skidline_launcher::run(plans, folder, feeds, &interrupt)? else {
+    let manner = Manner { feeds: sideshow.begin(&plans, folder)?, overloads: sideshow.overloads() };
+    let Some(mut launched) = skidline_launcher::run(plans, folder, manner, &interrupt)? else {
         warn!("interrupted: every peer is stopped");
         return Ok(INTERRUPTED.into());
     };
-    troubles.extend(sideshow.end()?);
+    launched.troubles.extend(sideshow.end()?);
+    let troubles = &launched.troubles;
 
     let folders: Vec<_> = (0..run.races).map(|race| folder.join(race_name(race))).collect();
     let findings = Findings::read::<G>(&folders);
@@ -69,10 +83,19 @@ pub fn race<G: Playable>(args: RunArgs, mut sideshow: impl Sideshow) -> Result<E
     let findings = findings?;
     let status = findings.announce(run.out.as_deref())?;
     sideshow.announce(&findings.summary)?;
+    say_how_many_at_once(&launched, run.races);
     warn_of_overload(&findings.summary);
     troubles.iter().for_each(|(race, what)| warn!("skidline: {}: {what}", race_name(*race)));
     point_at(folder, &failed);
     Ok(if troubles.is_empty() { status } else { ExitCode::FAILURE })
+}
+
+fn say_how_many_at_once(launched: &Launched, races: usize) {
+    if races > 1 {
+        let why = ": new ones were held back while peers were woken late";
+        let why = if launched.has_held_back { why } else { "" };
+        say!("\n{} of the {races} races ran at once{why}.", launched.most_at_once);
+    }
 }
 
 fn warn_of_overload(summary: &Summary) {

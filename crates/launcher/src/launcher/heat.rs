@@ -121,12 +121,17 @@ impl Heat {
                 self.finished = true;
                 self.timetable.finished(t);
             }
-            News::Finished => {}
+            News::Finished | News::WokenLate => {}
         }
     }
 
     pub fn exited(&mut self, seat: Seat) {
         self.stations[seat.index()].exited();
+    }
+
+    /// Whether it has shown its first frame, and not yet settled its last.
+    pub fn is_racing(&self) -> bool {
+        self.shown.is_some() && !self.finished
     }
 
     /// How far along it is, from 0 to 1.

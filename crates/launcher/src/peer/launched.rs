@@ -11,14 +11,14 @@ use skidline_lab::record::{FaultLine, SCENARIO_FILE, trace_file};
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_net::{DataFolder, Peer, Udp, fresh_life, now};
-use skidline_sync::{Frame, Tick};
+use skidline_sync::{Frame, Tick, Time};
 use skidline_terminal::{Flag, never_wait_to_print};
 use skidline_watch::{Address, Link};
 
 use super::traced::{TraceFile, Traced};
 use super::{Hooks, drive, pass_on};
 use crate::impaired::{self, Holder};
-use crate::orders::{Bulletin, FaultLog, News, ORDERS, Orders, Who, link_file};
+use crate::orders::{Bulletin, COMPLAINT_GAP, FaultLog, News, ORDERS, Orders, Who, link_file};
 use crate::system::{Cues, die_with, listen_for_cues, take_over};
 
 /// Frames between two reports of progress.
@@ -99,13 +99,21 @@ struct LauncherLink {
     faults: FaultLog,
     faults_changed: Flag,
     next_report: Frame,
+    next_complaint: Time,
     finished: bool,
 }
 
 impl LauncherLink {
     fn new(orders: &Orders, faults_changed: Flag) -> LauncherLink {
         let (who, faults) = (orders.who, FaultLog::of(orders));
-        LauncherLink { who, faults, faults_changed, next_report: Frame(0), finished: false }
+        LauncherLink {
+            who,
+            faults,
+            faults_changed,
+            next_report: Frame(0),
+            next_complaint: Time(0),
+            finished: false,
+        }
     }
 
     fn report(&self, news: News) -> Result<()> {
@@ -124,6 +132,14 @@ impl LauncherLink {
 impl Hooks<Holder> for LauncherLink {
     fn before_tick(&mut self, peer: &mut Peer<Traced, Holder>) -> Result<()> {
         if self.faults_changed.take() { self.read_faults(peer) } else { Ok(()) }
+    }
+
+    fn woken_late(&mut self) -> Result<()> {
+        if now() < self.next_complaint {
+            return Ok(());
+        }
+        self.next_complaint = now() + COMPLAINT_GAP;
+        self.report(News::WokenLate)
     }
 
     fn after_tick(&mut self, racer: &Traced, tick: &Tick) -> Result<()> {
