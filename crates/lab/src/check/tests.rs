@@ -3,6 +3,7 @@
 mod hangs;
 mod known;
 mod places;
+mod returns;
 
 use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, PerSeat, Seats, Why};
 
