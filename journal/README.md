@@ -14,7 +14,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [budgets](budgets.md) | A seat is charged what a quorum has each waited for it. |
 | | [poor-lines](poor-lines.md) | A poor line pays in lag of its own. |
 | | [full-lines](full-lines.md) | A player races on behind a household's upload, and one outage costs no lag. |
-| | [thin-lines](thin-lines.md) | The countdown finds a line that is too thin, and a lone seat on one sends through two neighbours. |
+| | [thin-lines](thin-lines.md) | The countdown finds a line that is too thin, which then sends in fewer beats. Sending through two neighbours lost. |
 | | [probation](probation.md) | Across the world a seat that keeps dropping out must sign early. |
 | | [forks](forks.md) | Two histories are searched for the first frame that differs. Work and uplink are bounded for each seat. |
 | **The log** | [agreement](agreement.md) | Our own Tendermint, and not a library's. |

@@ -12,7 +12,6 @@ Take them one at a time, each with the twenty-seed table and `smooth` before the
 
 | what | commits | gain | what it needs first |
 |---|---|---|---|
-| [Thin lines](thin-lines.md) | `099137bf`, `8f08f951` | All on 256 kbit/s: from 90 to 0.3% | **Three liars can keep an honest seat out** (by reading). The row `a-fetch-of-over-a-minute` fails 1 of 4. The table was stopped after 24 rows |
 | [Juries](juries.md), [promises](promises-of-jurors.md), no needless strike | `e022affa`, `7187342a` | Freezes from 542 to 81 ms, and from 576 to 225 | [Its own list](left-of-the-rules.md). A released test now wants three rivals where one was enough, and no liar has been tried with two jurors outvoted |
 
 [The second reading](second-reading-of-links-and-lines.md) has each finding in full.

@@ -95,6 +95,26 @@ impl Cheat for Bloated {
     }
 }
 
+/// The same with a queue of so many milliseconds that halves and comes back, as if holding back had helped.
+pub(super) struct Ebbing(pub u8);
+
+impl Ebbing {
+    /// A little longer than a victim takes to see what holding back has done.
+    const SPELL_MS: u128 = 1250;
+}
+
+impl Cheat for Ebbing {
+    fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
+        let spell = turn.on_for.unwrap_or_default().as_millis() / Self::SPELL_MS;
+        for part in &mut letter.parts {
+            if let (Part::Report(report), true) = (part, turn.victims.contains(letter.to)) {
+                report.rise = self.0 >> (spell % 2);
+                turn.attempt();
+            }
+        }
+    }
+}
+
 /// Passes for a seat on a poor line at no cost in lag, and tries to make the victims take theirs for poor.
 pub(super) struct FalseDelay(pub i32);
 

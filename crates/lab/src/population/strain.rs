@@ -14,6 +14,7 @@ const HOUSEHOLDS: [(usize, u32); 4] = [(0, 70), (2, 18), (3, 6), (4, 6)];
 const SHARED_KBIT: [f64; 4] = [600.0, 1000.0, 2000.0, 5000.0];
 /// The share of the other players whose uplink is throttled.
 const NARROW: f64 = 0.08;
+const LAN_MS: f64 = 0.5;
 /// The share of 60 Hz games whose physics and drawing together take this long, which is over half a refresh.
 const SLOW: f64 = 0.15;
 const SLOW_US: std::ops::Range<u32> = 8_500..12_000;
@@ -39,6 +40,7 @@ pub(super) fn share_a_line(scenario: &mut Scenario, lines: &mut [Line], dice: &m
             line => line,
         };
     }
+    scenario.network.lan_ms = Some(LAN_MS);
     household
 }
 

@@ -21,5 +21,6 @@ mod race;
 mod regressions;
 mod rejoining;
 mod screens;
+mod thin_lines;
 mod twelve;
 mod verify;

@@ -14,6 +14,28 @@ const FORGET: u32 = 128;
 /// Links learn of a new queue one after another, and that must not hide it.
 const WIDEST: Duration = Duration::from_millis(30);
 
+/// What all links show, and what those do that leave the house. The others don't pass the line, and hide its queue.
+///
+/// Among near peers, liars could pass for all that are outside. So the second slows a peer only as far as any race allows.
+#[derive(Debug, Default)]
+pub struct Bloats {
+    pub all: Bloat,
+    pub outside: Bloat,
+}
+
+impl Bloats {
+    /// The queue that the pace goes by. It is under the `deep` one, for which nearly all is held back, unless all links show that.
+    pub fn pacing(&self, deep: Duration) -> Duration {
+        self.outside.queue.min(self.all.queue.max(deep / 2))
+    }
+
+    /// As much of the queue outside as more of those links show, by their `excess`, than can be `liars`.
+    pub fn sure(&self, excess: impl IntoIterator<Item = Duration>, liars: usize) -> Duration {
+        let honest = sorted(excess).iter().rev().nth(liars).copied();
+        self.outside.queue.min(honest.unwrap_or_default())
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Bloat {
     noise: Duration,

@@ -6,12 +6,39 @@
 
 use super::link::Link;
 use super::{Network, Supply};
-use crate::Seat;
 use crate::base::sorted;
 use crate::base::time::FRAME;
 use crate::protocol::packet::{Packet, Part, SAFE_DATAGRAM};
+use crate::{Seat, Seats};
 
 impl Network {
+    /// More pieces for those who are out, while they leave before the next beat. One packet holds only two.
+    pub(super) fn fill_the_beat(
+        &mut self,
+        supply: &Supply,
+        order: &[Seat],
+        packet: &mut Packet,
+        send: &mut impl FnMut(Seat, &[u8]),
+    ) {
+        if !self.uplink.is_to_be_filled() {
+            return;
+        }
+        let returning = self.returning(supply);
+        for &to in order.iter().filter(|&&to| returning.contains(to)) {
+            while self.scheduler.depth(SAFE_DATAGRAM) < 1.0
+                && self.write_piece(to, packet).is_some()
+            {
+                self.flush(to, packet, true, send);
+            }
+        }
+    }
+
+    /// The members that are being served a big snapshot. One that races could ask for ever.
+    fn returning(&self, supply: &Supply) -> Seats {
+        let fetching = self.links.seats(Link::is_served_a_big_snapshot);
+        (fetching & supply.log.lineup().members()) - supply.situation.racing
+    }
+
     /// Ends a beat's datagrams.
     pub(super) fn send_spare(
         &mut self,
@@ -20,9 +47,7 @@ impl Network {
         packet: &mut Packet,
         send: &mut impl FnMut(Seat, &[u8]),
     ) {
-        let fetching = self.links.seats(Link::is_served_a_big_snapshot);
-        // One that races could ask for ever.
-        let returning = (fetching & supply.log.lineup().members()) - supply.situation.racing;
+        let returning = self.returning(supply);
         if returning.is_empty() || !self.uplink.poll_spare_turn(supply.situation.beat) {
             return;
         }

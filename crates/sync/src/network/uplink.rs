@@ -4,14 +4,15 @@
 
 use std::time::Duration;
 
+use super::narrows::Narrows;
 use crate::Time;
 use crate::base::time::Beat;
 
 /// When all links are this much slower than usual, the queue is on this side.
 pub const QUEUEING: Duration = Duration::from_millis(4);
 /// How long after slowing down it takes for the reports to show it.
-const REACTION: Duration = Duration::from_millis(1200);
-/// In bytes a second: the slowest line assumed, and how fast a second of calm raises the estimate.
+pub const REACTION: Duration = Duration::from_millis(1200);
+/// In bytes a second: the slowest line assumed unless it is [narrow](Narrows), and how fast a second of calm raises the estimate.
 const SLOWEST: f64 = 44_000.0;
 const RECOVERY: f64 = 500.0;
 
@@ -24,11 +25,15 @@ const SUDDEN: Duration = Duration::from_millis(25);
 /// In quarters: what is allowed for a foreign queue, since it is never quite steady.
 const SLACK: u32 = 5;
 /// A queue this long makes inputs late by itself. Next to nothing is sent until it has gone.
-const DEEP: Duration = Duration::from_millis(80);
+pub const DEEP: Duration = Duration::from_millis(80);
 const DRAINING: f64 = 32_000.0;
 
 /// In bytes a second: below this, one signed run to every peer is more than a beat can take.
 const THIN: f64 = 85_000.0;
+
+/// While a big snapshot is served, how much more of its speed a line is given, and how much faster it recovers up to that.
+const FILLED: f64 = 1.12;
+const HASTE: f64 = 16.0;
 
 /// In kbit/s: the most that a race takes if no limit is set.
 const RACE_KBIT: u32 = 950;
@@ -37,13 +42,26 @@ const RACE_KBIT: u32 = 950;
 const SHARE: f64 = 0.6;
 const MOST_WITH_A_SNAPSHOT: f64 = 1_000_000.0;
 
+/// What a line has been given.
+#[derive(Debug, Default)]
+struct Load {
+    /// In bytes: in about the last second, and in all.
+    recent: f64,
+    total: u64,
+    is_serving: bool,
+    /// The queue on it that more links show than can be liars'.
+    sure_queue: Duration,
+    /// It has queued at the slowest rate. It may then overflow, and seem the faster the more is sent.
+    is_overfull: bool,
+}
+
 #[derive(Debug)]
 pub struct Uplink {
-    /// In bytes a second: the configured limit, what the line is believed to take, and recent use.
+    /// In bytes a second: the configured limit, and what the line is believed to take.
     limit: f64,
     rate: f64,
-    used: f64,
-    sent: u64,
+    load: Load,
+    narrows: Narrows,
     /// The most that the spacing of datagrams allows.
     speed: f64,
     /// What a second of calm adds to the rate.
@@ -70,8 +88,8 @@ impl Uplink {
         Uplink {
             limit,
             rate: limit,
-            used: 0.0,
-            sent: 0,
+            load: Load::default(),
+            narrows: Narrows::UNTRIED,
             speed: limit,
             growth: RECOVERY,
             queueing: Duration::ZERO,
@@ -108,14 +126,21 @@ impl Uplink {
             self.growth = PROBING;
         }
         self.queueing = queueing;
-        self.used *= 1.0 - elapsed.min(1.0);
+        if !self.load.is_serving {
+            let Load { sure_queue, recent, .. } = self.load;
+            self.narrows.handle_queue(sure_queue, recent, (now, elapsed));
+        }
+        self.load.recent *= 1.0 - elapsed.min(1.0);
     }
 
     fn speed_up(&mut self, elapsed: f64) {
         if self.growth == PROBING && self.rate < self.limit {
             self.probed = self.updated;
         }
-        self.rate = (self.rate + self.growth * elapsed).min(self.limit);
+        // The first pieces make a queue before their spacing is known, and the cut for that is far too deep.
+        let is_short = self.is_to_be_filled() && self.rate < self.speed && self.speed < self.limit;
+        let growth = if is_short { self.growth.max(HASTE * RECOVERY) } else { self.growth };
+        self.rate = (self.rate + growth * elapsed).min(self.limit);
         (self.proven, self.in_vain) = (self.updated - self.probed >= 2 * REACTION, Some(0));
         if self.proven {
             self.growth = RECOVERY;
@@ -123,9 +148,10 @@ impl Uplink {
     }
 
     fn slow_down(&mut self, bloat: Duration) {
-        let least = self.rate <= SLOWEST && self.used <= SLOWEST * 1.05;
+        self.load.is_overfull |= self.rate <= SLOWEST * 1.05;
+        let least = self.rate <= SLOWEST && self.load.recent <= SLOWEST * 1.05;
         self.in_vain = self.in_vain.map(|times| if least { times + 1 } else { 0 });
-        self.rate = (self.rate * 0.85).min(self.used * 0.92).max(SLOWEST);
+        self.rate = (self.rate * 0.85).min(self.load.recent * 0.92).max(SLOWEST);
         self.slowed = self.updated;
         if self.in_vain >= Some(2) {
             // The queue is another program's, or no queue at all but a longer route.
@@ -137,16 +163,38 @@ impl Uplink {
 
     /// Notes a datagram that was this long on the wire. Gives all the bytes so far.
     pub fn handle_datagram(&mut self, bytes: usize) -> u64 {
-        self.used += bytes as f64;
-        self.sent += bytes as u64;
-        self.sent
+        self.load.recent += bytes as f64;
+        self.load.total += bytes as u64;
+        self.load.total
     }
 
     /// Takes the speeds that links show. One alone may be a liar's, and the fastest is a tenth too fast by chance.
     pub fn handle_speeds(&mut self, speeds: impl IntoIterator<Item = f64>) {
         let mut speeds = speeds.into_iter();
         let fastest = speeds.next().zip(speeds.reduce(f64::max)).map(|(one, rest)| one.max(rest));
-        self.speed = fastest.map_or(self.limit, |speed| (speed * 0.85).max(SLOWEST));
+        let share = 0.85 * if self.is_to_be_filled() { FILLED } else { 1.0 };
+        self.speed = fastest.map_or(self.limit, |speed| (speed * share).max(SLOWEST));
+    }
+
+    /// Whether a big snapshot may have all that the line seems to take.
+    pub fn is_to_be_filled(&self) -> bool {
+        self.load.is_serving && !self.load.is_overfull
+    }
+
+    /// Takes the queue that more links show than can be liars'. Only that can make the line [narrow](Narrows).
+    pub fn handle_sure_queue(&mut self, queue: Duration) {
+        self.load.sure_queue = queue;
+    }
+
+    /// Takes whether a big snapshot is being served to a seat that is out. That fills any line, which tells nothing of it.
+    pub fn handle_serving(&mut self, is_serving: bool) {
+        self.load.is_serving = is_serving;
+    }
+
+    /// Takes a beat in which this peer races. If it `has_housemates`, the line's speed is not all its own.
+    pub fn handle_racing(&mut self, has_housemates: bool) {
+        let is_thin = SLOWEST < self.speed && self.speed < THIN.min(self.limit);
+        self.narrows.handle_racing(is_thin && !has_housemates);
     }
 
     /// Whether it may go beyond its pace in this `beat`, and has yet to.
@@ -168,7 +216,8 @@ impl Uplink {
     pub fn is_in_doubt(&self) -> bool {
         let is_tried = self.growth == PROBING && self.rate < self.limit;
         self.in_vain.is_some()
-            && (is_tried || self.speed < THIN.min(self.limit) || self.used > UNTRIED)
+            && self.narrow_pace() >= SLOWEST
+            && (is_tried || self.speed < THIN.min(self.limit) || self.load.recent > UNTRIED)
     }
 
     pub fn is_thin(&self) -> bool {
@@ -177,7 +226,18 @@ impl Uplink {
 
     /// The bytes a second that may be sent just now.
     pub fn pace(&self) -> f64 {
-        if self.queueing >= DEEP { DRAINING } else { self.rate.min(self.speed) }
+        let usual = if self.queueing >= DEEP { DRAINING } else { self.rate.min(self.speed) };
+        usual.min(self.narrow_pace())
+    }
+
+    /// The same, as far as only the narrows hold it back. Pieces would never come with what those leave.
+    pub fn narrow_pace(&self) -> f64 {
+        if self.load.is_serving { f64::INFINITY } else { self.narrows.pace() }
+    }
+
+    /// The same for the [stride](super::narrows::Stride).
+    pub fn narrow_rate(&self) -> f64 {
+        if self.load.is_serving { f64::INFINITY } else { self.narrows.rate() }
     }
 }
 

@@ -22,3 +22,11 @@ fn what_all_links_have_in_common_is_a_queue_whatever_two_liars_fake() {
     assert_eq!(queue_after(300, |_, link| if link < 3 { 900 } else { 0 }), 0);
     assert!(queue_after(300, |_, link| if link < 2 { 0 } else { 200 }) > 100);
 }
+
+#[test]
+fn a_queue_that_only_as_many_show_as_can_be_liars_is_neither_sure_nor_deep() {
+    let (mut bloats, excess) = (Bloats::default(), [Duration::from_millis(200); 3]);
+    bloats.outside.handle_beat(excess);
+    assert_eq!([2, 3].map(|liars| bloats.sure(excess, liars).as_millis()), [200, 0]);
+    assert_eq!(bloats.pacing(Duration::from_millis(80)).as_millis(), 40);
+}
