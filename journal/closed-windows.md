@@ -41,6 +41,9 @@ To ask for marks would prove no more, since the quorum that signs the record cou
 Two released tests demanded the hole. In `resigned-and-recovered` a seat that is paused for 31 s had to get the result. It must now be removed, and `resigned-and-recovered-in-time` has the old demand for a pause within the window.
 A test of the roll had `expired` remove no active seat, which it now demands of version 6 alone.
 
+The row first demanded that any result removes both seats, on 7 seeds. On 20 that failed twice. In the race that was traced, seat 6 had crossed the line on its own inputs, and was struck 6 frames later.
+No finish has ever waited for such a seat, and a removal would leave it its place. So the row now spares just that case.
+
 ## What is left
 
 A window runs only at a voter that is in touch with a quorum. In `window-stops-in-a-standstill` four of eight are paused for 14 of the 20 s for which a seat is dead. To them it looks the same as a seat that died a second before they woke.

@@ -178,7 +178,7 @@ def is_a_forfeit(race: Record, frame: int, recorded: list[dict[str, object]]) ->
         return False
     awaited = race.awaited if race.finished else race.roll.frames[last].forfeits
     at_the_end = race.roll.frames[last]
-    gone = awaited | dict.fromkeys(at_the_end.marks.keys() - at_the_end.forfeits.keys(), frame)
+    gone = awaited | {seat: frame for seat in at_the_end.marks if at_the_end.forfeits.get(seat, frame) == frame}
     due = [{"seat": seat, "change": "remove", "frame": max(0, at), "why": "timed_out"} for seat, at in gone.items()]
     return all(decision in due for decision in recorded)
 

@@ -156,7 +156,9 @@ class Roll:
         charged, sitting_out = list(self.budgets.charged), self.budgets.sitting_out(frame)
         undriven = [self.undriven_since(place) for place in self.places]
         forfeits = {
-            seat: since for seat in self.members | played if (since := self.forfeits_from(seat, frame, played)) is not None
+            seat: since
+            for seat in self.members | played
+            if (since := self.forfeits_from(seat, frame, played)) is not None
         }
         self.frames[frame] = Frame(inputs, self.digest, marks, charged, sitting_out, self.active, undriven, forfeits)
 

@@ -8,7 +8,8 @@ use skidline_lab::figures::Figure;
 use skidline_lab::game::Playable;
 use skidline_lab::trace::{self, Entry};
 use skidline_sync::{
-    Abandonment, Frame, LateProof, Outcome, RaceResult, Replay, Replayed, Seat, Seats, Why,
+    Abandonment, Change, Frame, LateProof, Outcome, RaceResult, Replay, Replayed, Seat, Seats,
+    Statement, Why,
 };
 
 use crate::race::Race;
@@ -23,7 +24,7 @@ pub enum Demand {
     Keeps(&'static [usize]),
     /// There is a result, and it removes this seat.
     Removes(usize),
-    /// Any result removes these.
+    /// Any result removes these, but for one that drove over the line and was then put out. No finish waits for its window.
     KeepsNone(&'static [usize]),
     /// Some game is told of a ruling on this seat.
     RuledOn(usize),
@@ -98,8 +99,9 @@ impl Demand {
             Demand::Keeps(kept) => wrongly_removed(seats(kept)),
             Demand::Removes(it) => (!removed.contains(seat(it))).then(|| "not removed".into()),
             Demand::KeepsNone(gone) => {
-                let kept = seats(gone) - removed;
-                (!results.is_empty() && !kept.is_empty()).then(|| format!("{kept:?} are kept"))
+                let statement = statements.next()?;
+                let kept = (seats(gone) - removed).filter(|it| !went_out_past_the_line(race, statement, it));
+                (!kept.is_empty()).then(|| format!("{kept:?} are kept"))
             }
             Demand::RuledOn(it) => {
                 let mut entries = honest.iter().flat_map(|seat| race.entries(seat));
@@ -273,5 +275,22 @@ fn settled_otherwise(race: &Race) -> Option<String> {
         let (frame, _) =
             settled(race, seat).find(|&(at, hash)| *hashes.entry(at).or_insert(hash) != hash)?;
         Some(format!("frame {frame} was settled in two ways, one of them by seat {seat}"))
+    })
+}
+
+/// Whether an input of the seat's counted as its kart crossed the line, and the last ruling on it puts it out after that.
+fn went_out_past_the_line(race: &Race, statement: &Statement, seat: Seat) -> bool {
+    let Some(line) = skidline_kart::Race::times(&statement.payload)[seat.index()] else {
+        return false;
+    };
+    race.honest().iter().any(|by| {
+        let counted = |it: &Entry| matches!(it, Entry::Settle { frame, inputs, .. } if *frame == line && inputs[seat].is_some());
+        let mut rulings = race.entries(by).filter_map(|it| match it {
+            Entry::Ruling(it) if it.seat == seat => Some(it),
+            _ => None,
+        });
+        race.entries(by).any(counted)
+            && race.entries(by).any(|it| matches!(it, Entry::End(end) if end.outcome == trace::Outcome::Finished))
+            && rulings.next_back().is_some_and(|it| it.kind == Change::Suspend && it.frame > line)
     })
 }

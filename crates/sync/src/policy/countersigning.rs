@@ -46,7 +46,7 @@ pub fn absentees<'a>(facts: &Facts<'a>) -> Option<Absentees<'a>> {
     })
 }
 
-/// The members that drove in the last frame, but whose windows had closed before its game came to that. The race has
+/// The members that raced to the last frame, but whose windows had closed before its game came to that. The race has
 /// stood still for so long, and has no frame left in which the roll could time them out.
 pub fn overstayed(facts: &Facts) -> Seats {
     let last = facts.history().at(facts.simulation.settled());
@@ -57,7 +57,7 @@ pub fn overstayed(facts: &Facts) -> Seats {
     let through = facts.checkpoints.voters_at(last.frame()) - facts.network.connected();
     ((last.played() & facts.lineup().members()) - through).filter(|seat| {
         facts.history().rules().outlasts_window(missed_for(seat))
-            && last.forfeits_from(seat).is_none()
+            && last.forfeits_from(seat).is_none_or(|at| at > last.frame())
             && !giving_up::is_excused(facts, seat)
     })
 }
