@@ -30,8 +30,10 @@ Voters can differ on a seat that is back just as its window closes. Each gives w
 | Leave a seat that drove in the last frame alone | Its place is right either way if it has crossed the line. But P15 says that it is removed, and one that has not crossed must be last. |
 | Date the last case by the certificate | It removed a seat that had seen the finish (`paused-just-after-the-finish`). It now goes by the voter's own last frame, and spares a seat that voted on it and then went. |
 | Time out an active seat by as few marks as a suspended one (`4351253b`) | One liar of five could not keep it. But three liars of five, or four of seven, could remove every honest racer in one frame. The mutant `fewer_time_out_a_racer` is that rule. |
+| Count any beat in touch with a quorum, as for a suspended seat | **A wrong answer, which a reader found.** To be in touch takes one peer's word for whom it hears. With all honest links cut for 13 s, one liar had every voter's windows close on every other, and won alone (`a-liar-says-that-it-hears-everyone`). Such counts used to end with the cut. The model had only one seat away, and the checker passed the race. |
 
-So it takes a quorum. The price is that liars who deny one can keep a seat that went and came back within one standstill, as in version 6. It has missed no frame.
+So a voter must hear a quorum by its own links, and the marks of seats that go in the same step don't count.
+And it takes a quorum of marks. The price is that liars who deny one can keep a seat that went and came back within one standstill, as in version 6. It has missed no frame.
 
 ## What it costs
 

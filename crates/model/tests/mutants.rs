@@ -188,6 +188,7 @@ mutants! {
     a_racer_is_never_timed_out breaks OnlyTheAbsentTimeOut in |_| stand_still(8, 0..500);
     fewer_time_out_a_racer breaks OnlyTheAbsentTimeOut in |_| stand_still(5, 0..500);
     a_window_is_closed_for_good breaks OnlyTheAbsentTimeOut in |_| stand_still(8, 0..500);
+    hearsay_closes_a_window breaks OnlyTheAbsentTimeOut in |_| stand_still(8, 0..500);
 
     a_hung_game_countersigns breaks APlaceIsSignedFor in an_end_of(3);
     a_quitter_countersigns breaks APlaceIsSignedFor in an_end_of(3);

@@ -76,8 +76,12 @@ pub fn stand_still(seats: usize, seeds: Range<u64>) -> Findings {
         let mut roll = Roll::new(all, if races { all } else { rest });
         let stood_at = roll.frame();
         run.tell(|| format!("{:?} race, {liars:?} lie, missed for {missed_for:?}", roll.active()));
+        // The voters are themselves cut apart, and only a liar tells them that they are not.
+        let hears_a_quorum = chance(&mut rng, 75);
+        let missing = missing.filter(|_| hears_a_quorum);
         let shown = |due, unheard| Observation {
             unheard,
+            hears_a_quorum,
             ..seen(due, PerSeat::from_fn(|_| due), PerSeat::default())
         };
         let mut witnesses = PerSeat::from_fn(|by| Witness::new(by, &Config::default(), rules));
@@ -104,7 +108,11 @@ pub fn stand_still(seats: usize, seeds: Range<u64>) -> Findings {
             roll.step(&cells, rules, &mut Vec::new());
         }
         let is_removed = (roll.members() & away).is_empty();
-        let is_due = if races { missing.len() >= quorum(seats) } else { missing == honest };
+        let is_due = if races {
+            missing.len() >= quorum(seats)
+        } else {
+            hears_a_quorum && missing == honest
+        };
         // Where the seat stays, every voter gives way.
         let is_let_in = honest.iter().all(|by| witnesses[by].too_late(&roll).is_empty());
         let is_right = if is_removed { !missing.is_empty() } else { !is_due && is_let_in };

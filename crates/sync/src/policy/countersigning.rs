@@ -52,7 +52,7 @@ pub fn overstayed(facts: &Facts) -> Seats {
     let last = facts.history().at(facts.simulation.settled());
     let Some((last, since)) = last.zip(facts.finish.over_since()) else { return Seats::NONE };
     let over_for = (facts.now - since).div_duration_f32(FRAME) as i32;
-    let missed_for = |seat| facts.attendance.witness().missed_for(seat) - over_for;
+    let missed_for = |seat| facts.attendance.witness().surely_missed_for(seat) - over_for;
     // One that voted on that frame before it went had seen the race out.
     let through = facts.checkpoints.voters_at(last.frame()) - facts.network.connected();
     ((last.played() & facts.lineup().members()) - through).filter(|seat| {

@@ -227,6 +227,15 @@ fn so_is_one_that_races_but_not_by_version_6() {
     assert_eq!([7, 6].map(removed), [vec![(7, Why::TimedOut)], vec![]]);
 }
 
+/// Seats 0 and 1 lie to both sides of a split.
+#[test]
+fn racers_that_accuse_each_other_do_not_all_go() {
+    let accuse = |of| move |mark: &mut Mark| (mark.expired, mark.unheard) = (seats(of), seats(of));
+    let mut race = Race::full();
+    race.say("234", accuse("567")).say("567", accuse("234")).say("01", accuse("234567"));
+    assert_eq!(race.run(99).decided(), []);
+}
+
 #[test]
 fn a_suspended_seat_that_is_heard_is_removed_when_a_quorum_says_that_it_differs() {
     let differs = |mark: &mut Mark| mark.expired = seats("67");
