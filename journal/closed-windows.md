@@ -45,6 +45,7 @@ A test of the roll had `expired` remove no active seat, which it now demands of 
 
 The row first demanded that any result removes both seats, on 7 seeds. On 20 that failed twice. In the race that was traced, seat 6 had crossed the line on its own inputs, and was struck 6 frames later.
 No finish has ever waited for such a seat, and a removal would leave it its place. So the row now spares just that case.
+The checker spared it too, but went by how far the race had signed. It now also goes by the seat's own inputs, which in a stall are further on.
 
 ## What is left
 
