@@ -212,6 +212,8 @@ class Roll:
         quorum, minority = QUORUM[max(1, members)], (members - 1) // 2
         enough = min(quorum, max(len(marks) - (minority - 1), (len(self.log.seats) - 1) // 2 + 1))
         blank = {seat for seat in self.active & marks.keys() if self.places[seat].counted < self.places[seat].since}
+        missing = [mark["expired"] & mark["unheard"] for mark in marks.values()]
+        accused = {seat for seat in marks if sum(it >> seat & 1 for it in missing) >= quorum}
         for seat in sorted(self.members):
             place, deaf = self.places[seat], {by for by, mark in marks.items() if mark["unheard"] >> seat & 1}
             if len(deaf) >= enough:
@@ -222,7 +224,7 @@ class Roll:
             if place.term is None:
                 has_expired = len(against & deaf) >= enough or place.unheard > WINDOW_WITH_TRANSIT
             else:
-                has_expired = len(against & deaf) >= quorum and self.log.version > 6
+                has_expired = len((against & deaf) - accused) >= quorum and self.log.version > 6
             if has_expired:
                 self.remove(seat, frame, "timed_out")
             elif place.term is None and len(against - deaf) >= quorum:

@@ -63,6 +63,7 @@ pub const ROWS: &[Row] = &[
     row("X8", "away-while-restarts-stop-the-finish", &[KeepsNone(&[5, 6])]).slow(20),
     row("X8", "back-too-late-from-a-standstill", &[Removes(5), Removes(6), Removes(7)]),
     row("X8", "a-liar-says-that-it-hears-everyone", &[NobodyRemoved, ResultFor(&[1, 7])]).slow(5),
+    row("X8", "two-liars-accuse-both-sides-of-a-split", &[NobodyRemoved]).slow(5),
     row("W421", "a-death-just-before-the-line", &[Removes(3), Last(3)]).slow(1),
     row("W315", "paced-backlog-hides-a-standstill", &[Keeps(&[0])]),
     row("R80", "a-sleeper-that-quits-denies-the-result", &[ResultFor(&[0, 1])]),
