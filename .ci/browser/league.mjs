@@ -233,3 +233,17 @@ export async function leagueStuckDatabase() {
   await fresh.page.goto(link);
   await says(fresh, "#problem", /storage does not answer/);
 }
+
+/** A tab is told who waits. Its kart and its vote for a track reach its rivals, whose game would otherwise be another. */
+export async function leagueChoice() {
+  const [link, start] = await open(4);
+  await start();
+  const tab = await Tab.open("Tab", await chromium(), SMALL);
+  await tab.enter(`${link}&kart=sprinter&track=7`);
+  await says(tab, "#text", /Nobody else is in the queue/);
+  const first = native("Ann", ["join", "--league", LEAGUE, "--far", "--kart=cruiser"]);
+  await first.says(/2 players are in the queue/);
+  await says(tab, "#text", /2 players are in the queue/);
+  for (const it of [first, rival("Bob"), rival("Cy")]) await it.says(/The vote has gone to track 7[^]*Result verified/);
+  await says(tab, "#text", /Result verified/);
+}

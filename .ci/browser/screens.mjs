@@ -142,3 +142,27 @@ export async function twelve() {
   assert.match(await phone.text("#text"), /Result verified.* of 12/);
   assert.equal((await phone.page.$$("#names li")).length, 12);
 }
+
+/** Two share a tab's keyboard, and two a native player's. The game's own bots make it eight. */
+export async function couch() {
+  const tab = await Tab.open("Tab", await chromium());
+  await tab.page.goto(`${await serve()}/#seconds=8&players=2&kart=cruiser`);
+  await tab.reaches("name");
+  await tab.page.click("#more summary");
+  await tab.page.select("#guests", "1");
+  await tab.page.select("#grid", "8");
+  await tab.shoot("form");
+  await tab.page.type("#name", "Tab\n");
+  const friend = native("Friend", ["join", await tab.link(), "--guests=1", "--kart=sprinter"]);
+  await tab.shows(30);
+  await tab.page.keyboard.down("ArrowUp");
+  await tab.shows(120);
+  await tab.shoot("race");
+  await tab.reaches("over");
+  await tab.shoot("result");
+  const names = await tab.page.$$eval("#names li", (rows) => rows.map((it) => it.innerText));
+  assert.deepEqual([/^Tab \+1/, /^Friend \+1/, /\(bot\)/, /./].map((name) => names.filter((it) => name.test(it)).length), [1, 1, 4, 8]);
+  const { order } = JSON.parse(JSON.parse(await tab.save("result")).statement);
+  assert.deepEqual(order.toSorted((a, b) => a - b), [0, 1, 20, 21, 100, 101, 102, 103]);
+  await friend.says(new RegExp(`${order.indexOf(20) + 1}\\. Tab \\+1`));
+}

@@ -10,11 +10,11 @@ import { ends } from "./ends.mjs";
 import { figures } from "./figures.mjs";
 import { hiddenAddress, hiddenSwap } from "./hiding.mjs";
 import { gapStays, lateProof, rivalsGone, stuckDatabase, stuckRejoin, tabsAlone, thumb } from "./keeping.mjs";
-import { league, leagueMissedResult, leagueProof, leagueRecord, leagueStuckDatabase } from "./league.mjs";
+import { league, leagueChoice, leagueMissedResult, leagueProof, leagueRecord, leagueStuckDatabase } from "./league.mjs";
 import { links } from "./links.mjs";
 import { company, fitted, party, regulars } from "./party.mjs";
 import { Record } from "./record.mjs";
-import { iceServers, lobby, twelve, upright, waysOn, wrongFile } from "./screens.mjs";
+import { couch, iceServers, lobby, twelve, upright, waysOn, wrongFile } from "./screens.mjs";
 import { leagueLinks, replays, sitDown, spectators } from "./watching.mjs";
 import { HERE, PHONE, Tab, chromium, firefox, home, machine, native, network, out, program, sh, skidline, until } from "./world.mjs";
 
@@ -632,7 +632,9 @@ const tests = {
   company,
   fitted,
   twelve,
+  couch,
   league,
+  league_choice: leagueChoice,
   league_proof: leagueProof,
   league_record: leagueRecord,
   league_missed_result: leagueMissedResult,

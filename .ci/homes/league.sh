@@ -161,6 +161,7 @@ league_in_c() {
     watch_the_hider
     ranked() { game "$1" ranked "http://$RELAY_IP:8420" 1 long; }
     HIDE=1 ranked 2
+    says p2 "could offer bots"
     for n in 1 3 4 5; do ranked $n; done
     local frame=180
     for n in 4 5; do
@@ -171,6 +172,7 @@ league_in_c() {
         frame=900
     done
     says p5 "is final"
+    [ "$(grep -h "^the seed draws" "$dir"/p?.log | sort -u | grep Thames | grep -c Seine)" = 1 ]
     crash league
     for n in $seats; do says p$n "is kept until"; done
     start_league

@@ -866,6 +866,25 @@ async def a_guest_rejoins_with_the_input_delay_of_its_card() -> None:
 
 
 @test
+async def a_couch_that_leaves_a_full_grid_is_last_on_every_screen() -> None:
+    hosting = host("--feed", "--players=3", "--grid=8", "--guests=1", "--kart=cruiser", "--seconds=12")
+    ticket, follow = await hosting.says(TICKET), await hosting.says(FOLLOW)
+    friend, leaver = player("friend", "join", ticket), player("leaver", "join", ticket, "--guests=2")
+    fan = Program("fan", SKIDLINE, "watch", follow, "--headless")
+    await leaver.says("Racing")
+    leaver.send_signal(signal.SIGINT)
+    [order] = {await it.says(r"(?s)  1\. .*  8\. [^\n]*\n") for it in (hosting, friend, fan)}
+    names = re.findall(r"\d\. (.*)", order)
+    assert sorted(names[5:]) == ["leaver", "leaver +1", "leaver +2"], order
+    assert {"host", "host +1", "friend"} < set(names) and order.count("(bot)") == 2, order
+    [heat] = OUT.glob("host/*/host/heat-1")
+    await until("the host has ended", lambda: hosting.poll() is not None)
+    said = subprocess.check_output([SKIDLINE, "verify", heat / "result.json", "--roster", heat / "roster.json"], text=True)
+    assert "guest 1 of seat 0" in said, said
+    subprocess.run([SKIDLINE, "replay", heat, "--roster", heat / "roster.json"], check=True)
+
+
+@test
 async def one_who_knows_only_the_rooms_name_gets_no_link_in_the_lobby() -> None:
     guest = await Guest(await host().says(LINK)).enter()
     await guest.describe(guest.host, OFFER, os.urandom(8), offer("ufrag"))

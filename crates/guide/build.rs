@@ -25,6 +25,7 @@ fn main() -> io::Result<()> {
     let quit = r#"if std::env::var("QUITTER").is_ok_and(|it| it == character) && party.cup().raced == 4 && player.view().frame.0 > 10 { player.leave() }"#;
     let play = insert(&party[0], "if let Some(player) = &mut racing", quit);
     fs::write(out.join("party_ice.rs"), borrowed(2) + &play + &party[2])?;
+    fs::write(out.join("grid.rs"), blocks("../../docs/grid.md")?.concat())?;
     let hiding = blocks("../../docs/responsive.md")?;
     let game = insert(&guide[..2].concat(), "impl Game for", &hiding[0]);
     let race = guide[3].replace("Config::default()", "Config::responsive()");

@@ -47,12 +47,14 @@ fn queue(world: &mut World) {
         .remove_resource::<Session<bool>>()
         .into_iter()
         .for_each(|called_off| called_off.0.abandon());
-    world.resource_mut::<InLeague>().queue(Entry::default());
+    world.resource_mut::<InLeague>().queue(Entry { choice: "thumbs".into(), ..Entry::default() });
 }
 
 fn race(world: &mut World) -> Result {
     world.resource_scope(|world, mut league: Mut<InLeague>| {
         let race = league.race().ok_or("there is no race")?;
+        let drawn = usize::from(race.call.seed()[0]) % race.call.entrants.len();
+        println!("The seed draws the choice {:?}", race.call.entrants[drawn].choice);
         let game = RollbackGame::<bool>::new(world, race.call.entrants.len());
         match race.start(game.with_constant(Seconds(race.call.seconds)), race.config()) {
             Err(JoinError::AlreadyOver(_)) => _ = world.write_message(AppExit::Success),

@@ -4,11 +4,11 @@ use std::ops::Index;
 use std::sync::Arc;
 
 use bevy_ecs::prelude::*;
-use skidline_sync::{Details, Event, Fields, Frame, Game, Input, Seat, Seats};
+use skidline_sync::{Details, Event, Fields, Frame, Game, Input, Racer, Seat, Seats};
 
 use crate::constants::Constants;
 use crate::effects::Tellers;
-use crate::scoreboard::Scoreboard;
+use crate::scoreboard::{Order, Scoreboard};
 use crate::simulation::SharedSimulation;
 use crate::snapshot::Snapshot;
 
@@ -178,6 +178,10 @@ impl<I: RollbackInput> Game for RollbackGame<I> {
 
     fn details(&self, state: &Arc<Snapshot>) -> Details {
         scoreboard(state).details.clone()
+    }
+
+    fn order(&self, state: &Arc<Snapshot>) -> Vec<Racer> {
+        state.resource::<Order>().map_or(Vec::new(), |it| it.0.clone())
     }
 
     fn standings(&self, state: &Arc<Snapshot>) -> Vec<Seat> {

@@ -29,7 +29,7 @@ pub use game::{PlayerInputs, Players, RollbackGame, RollbackInput, SessionEvent}
 pub use league::{InLeague, LeagueEvent};
 pub use party::{InParty, PartyEvent};
 pub use register::RollbackApp;
-pub use scoreboard::Scoreboard;
+pub use scoreboard::{Order, Scoreboard};
 pub use session::{Leavers, LocalInput, ReadInputs, Session};
 pub use simulation::{RollbackFrame, RollbackSchedule, RollbackStartup};
 pub use snapshot::{RollbackId, Saved, Snapshot};

@@ -2,7 +2,7 @@
 
 use bevy_ecs::prelude::*;
 use serde::{Deserialize, Serialize};
-use skidline_sync::{Details, Frame, MAX_SEATS, Seat};
+use skidline_sync::{Details, Frame, MAX_SEATS, Racer, Seat};
 
 /// How the race stands, as the rollback schedule writes it. It is always part of the state.
 // Its encoding is in every hash that a race signs, so a change of it needs a case in `save_for`.
@@ -19,6 +19,14 @@ pub struct Scoreboard {
     /// Ends the race, with the standings as its result.
     pub over: bool,
 }
+
+/// Gives guests and bots a place: every racer, winner first, with the seats in the order of the [standings](Scoreboard::standings).
+///
+/// It is read once the race is over, and must have them all from [`RollbackStartup`](crate::RollbackStartup) on.
+/// Register it with [`rollback_resource`](crate::RollbackApp::rollback_resource), as any other part of the state.
+// It is no field of the scoreboard, so that the states of games without it keep their hashes.
+#[derive(Resource, Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Order(pub Vec<Racer>);
 
 impl Scoreboard {
     /// As protocols 3 and 4 encoded it. They had eight seats, and a set of them was one byte.

@@ -11,7 +11,7 @@ use bevy_ecs::prelude::*;
 use serde::{Deserialize, Serialize};
 use skidline_bevy::*;
 use skidline_net::{Arrival, DataFolder, Player, Threads, Transport, fresh_key, fresh_life, now};
-use skidline_sync::{Config, Ending, Roster, Seat, SecretKey, Setup, Stage, Time, Wake};
+use skidline_sync::{Config, Ending, Racer, Roster, Seat, SecretKey, Setup, Stage, Time, Wake};
 use tempfile::TempDir;
 
 thread_local! {
@@ -77,6 +77,13 @@ fn burn(
     scoreboard.details.payload = vec![frame.0.0 as u8];
 }
 
+/// A bot wins, and a guest is last.
+fn place_all(mut commands: Commands, players: Res<Players>) {
+    let guest = players.0.iter().last().map(|it| Racer::Guest(it, 1));
+    let all = [Racer::Bot(0)].into_iter().chain(players.0.iter().map(Racer::Seat)).chain(guest);
+    commands.insert_resource(Order(all.collect()));
+}
+
 fn pick_teams(mut scoreboard: ResMut<Scoreboard>) {
     scoreboard.details.teams = vec![4, 5];
 }
@@ -113,6 +120,7 @@ fn duel(folder: &TempDir) -> [App; 2] {
         app.add_plugins(SkidlinePlugin::<bool>::default()).init_resource::<Heard>();
         app.rollback_component::<Spark>().rollback_message::<Lit>();
         app.rollback_effect::<Lit>();
+        app.rollback_resource::<Order>().add_systems(RollbackStartup, place_all);
         app.add_systems(RollbackSchedule, burn).add_systems(ReadInputs, press);
         app.add_systems(RollbackStartup, pick_teams).add_systems(bevy_app::Update, watch);
         let game = RollbackGame::<bool>::new(app.world_mut(), 2).with_build("sparks 1");
@@ -194,6 +202,7 @@ fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
     let [first, second] = apps.map(|mut app| {
         let session = app.world_mut().remove_resource::<Session<bool>>().unwrap();
         let proved = session.ending().unwrap().result().unwrap().verify(session.roster()).unwrap();
+        assert_eq!(Vec::from_iter(proved.placings().iter().map(|it| it.1)), [1, 2, 2, 4]);
         assert_eq!([proved.places, proved.teams, proved.payload], [&[1, 1][..], &[4, 5], &[150]]);
         let Heard(heard) = app.world_mut().remove_resource().unwrap();
         assert_eq!(sparks(&mut app), heard.iter().filter(|lit| lit.0 > 140).count());

@@ -9,14 +9,15 @@ using System.Text;
 using System.Threading;
 using Skidline;
 
-// Its state is the line, who has just splashed, and each boat's distance.
+// Its state is the line, who has just splashed, and the distance of each seat, each guest and the bot.
 sealed class Sprint : Game
 {
+    const int Guests = 2 + Race.MaxSeats, Pacer = Guests + Race.MaxSeats;
     public Start Call;
 
     public override int Seats => Call.Seats;
 
-    public override int StateSize => (2 + Race.MaxSeats) * sizeof(uint);
+    public override int StateSize => (Pacer + 1) * sizeof(uint);
 
     public override ulong Buttons => 0;
 
@@ -28,9 +29,11 @@ sealed class Sprint : Game
     {
         var river = MemoryMarshal.Cast<byte, uint>(state);
         river[1] = 0;
+        river[Pacer] += 5;
         for (var seat = 0; seat < Seats; seat++)
         {
             river[2 + seat] += (uint)(inputs[seat].Bits % 16);
+            river[Guests + seat] += (uint)(inputs[seat].Bits / 16 % 16);
             if (inputs[seat].Bits % 16 == 9) river[1] |= 1u << seat;
         }
     }
@@ -48,7 +51,17 @@ sealed class Sprint : Game
         Enumerable.Range(0, Seats).OrderBy(seat => ~river[2 + seat]).Select(seat => (byte)seat).ToArray().CopyTo(seats);
     }
 
-    public override bool IsOver(ReadOnlySpan<byte> state) => Numbers(state).Skip(2).Max() >= Numbers(state)[0];
+    public override int Order(ReadOnlySpan<byte> state, Span<byte> racers)
+    {
+        var river = Numbers(state);
+        var seats = Enumerable.Range(0, Seats).Select(seat => new { Racer = (byte)seat, Rowed = river[2 + seat] });
+        var guests = Enumerable.Range(0, Seats).Select(seat => new { Racer = Race.Guest(seat, 1), Rowed = river[Guests + seat] });
+        var all = seats.Concat(guests).Append(new { Racer = Race.Bot(0), Rowed = river[Pacer] });
+        all.OrderBy(it => ~it.Rowed).Select(it => it.Racer).ToArray().CopyTo(racers);
+        return 2 * Seats + 1;
+    }
+
+    public override bool IsOver(ReadOnlySpan<byte> state) => Numbers(state).Skip(2).Take(Seats).Max() >= Numbers(state)[0];
 }
 
 static class Program
@@ -87,7 +100,7 @@ static class Program
     // One refresh of the display. Says whether the race is done.
     static bool Row(Party party)
     {
-        var refresh = peer.Refresh((ulong)(stroke++ % 10 + peer.Seat % 3));
+        var refresh = peer.Refresh((ulong)(stroke++ % 10 + peer.Seat % 3 + 16 * (3 + peer.Seat % 4)));
         // A player who was removed has no result. It gets that from the others, and has a seat in the next race.
         if ((refresh.Status == Status.Finished || refresh.Status == Status.Void) && scored != peer) party.Score(scored = peer);
         foreach (var effect in peer.Effects().ToArray()) splashes[(int)effect.Stage]++;
@@ -95,6 +108,9 @@ static class Program
         if (peer.Correction(was, now) != Race.NoFrame && !was.SequenceEqual(now)) corrections++;
         return refresh.Done;
     }
+
+    static void Show(Statement result) =>
+        Console.WriteLine("order:" + string.Concat(Enumerable.Range(0, result.Racers).Select(at => $" {result.OrderPlaces[at]}. {result.Order[at]}")));
 
     static void Main(string[] args)
     {
@@ -119,12 +135,18 @@ static class Program
                 if (view.CanStartWithAll && party.Members().Count(it => it.Phase == Phase.Ready) == int.Parse(args[1])) party.Start();
                 if (peer == null && view.IsCupOver) break;
                 if (peer == null || !Row(party)) continue;
+                if (scored == peer) Show(peer.Result());
                 if (peer.ProofJson() != "") Console.WriteLine("somebody cheated");
                 peer.Dispose();
                 peer = null;
                 party.SetReady(view.CupRaced < view.CupRaces);
             }
             foreach (var it in party.Cup()) Console.WriteLine($"cup: {it.Key} has {it.Points}, and came {it.Places[3]} in the last");
+            foreach (var it in party.Table())
+            {
+                var what = it.Bot != Race.NoPlace ? "the bot" : it.Guest > 0 ? "the guest of " : "";
+                Console.WriteLine($"table: {what}{it.Key} has {it.Points}");
+            }
         }
         Console.WriteLine($"predicted {splashes[0]} confirmed {splashes[1]} cancelled {splashes[2]} corrections {corrections}");
     }

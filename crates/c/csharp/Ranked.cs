@@ -59,6 +59,8 @@ static class Program
     {
         var call = league.Call();
         Console.WriteLine($"{league.Seats()[call.Seat].Name} {(call.IsRejoin ? "rejoins" : "joins")} race {call.Race} in seat {call.Seat}, in mode {call.Mode} of season {call.Season}");
+        var choices = league.Seats().Select(it => $"\"{it.Choice}\"").ToArray();
+        Console.WriteLine($"the seed draws the choice {choices[call.Seed[0] % choices.Length]}, of {string.Join(" ", choices)}");
         races--;
         try { peer = league.Race(new TimeTrial { Call = call }); }
         catch (SkidlineException error) when (error.Code == Code.AlreadyOver) { GoOn(); }
@@ -80,6 +82,7 @@ static class Program
             switch (news.Kind)
             {
                 case BulletinKind.Ready: GoOn(); break;
+                case BulletinKind.QueueLength: if (news.Waiting == 1) Console.WriteLine("A game could offer bots now."); break;
                 case BulletinKind.Called: Begin(); break;
                 case BulletinKind.CalledOff: peer.Abandon(); races++; GoOn(); break;
                 case BulletinKind.Failed: Environment.ExitCode = 1; league.Close(); break;
@@ -91,7 +94,7 @@ static class Program
 
     static void Main(string[] args)
     {
-        entry = new Entry { Name = args[0], Mode = args.ElementAtOrDefault(3) };
+        entry = new Entry { Name = args[0], Mode = args.ElementAtOrDefault(3), Choice = "Seine" };
         races = int.Parse(args[2]);
         var hides = Environment.GetEnvironmentVariable("HIDE") != null;
         using (league = new League(new LeagueOptions { Url = args[1], DataPath = args[0], Build = TimeTrial.Version, HideAddress = hides, Trace = true }))

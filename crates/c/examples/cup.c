@@ -1,6 +1,7 @@
 // One player in a cup of four sprints: cup FOLDER PLAYERS to host, or cup FOLDER PLAYERS INVITATION
 //
 // From behind routers, set INTRODUCER to the address of a `skidline serve`, and HIDE to keep your own from the others.
+// Each player has a guest, who rows with the next four bits of the input, and a bot sets the pace.
 // The seed decides how long each sprint is. There is no input delay, so each splash is predicted and corrections are smoothed.
 
 #define _POSIX_C_SOURCE 200809L
@@ -13,7 +14,7 @@
 #include "skidline.h"
 
 typedef struct {
-    uint32_t line, splashes, distance[SKIDLINE_MAX_SEATS];
+    uint32_t line, splashes, distance[SKIDLINE_MAX_SEATS], guests[SKIDLINE_MAX_SEATS], pacer;
 } River;
 
 static SkidlineStart sprint;
@@ -27,8 +28,10 @@ static void step(void *user, void *state, int32_t frame, const SkidlineInput *in
     (void)user, (void)frame;
     River *river = state;
     river->splashes = 0;
+    river->pacer += 5;
     for (int seat = 0; seat < sprint.seats; seat++) {
         river->distance[seat] += inputs[seat].bits % 16;
+        river->guests[seat] += inputs[seat].bits / 16 % 16;
         river->splashes |= (uint32_t)(inputs[seat].bits % 16 == 9) << seat;
     }
 }
@@ -57,6 +60,24 @@ static bool ranking(void *user, const void *state, uint8_t *seats) {
     return river->distance[seats[0]] >= river->line;
 }
 
+static uint32_t rowed(const River *river, uint8_t racer) {
+    if (racer == SKIDLINE_BOT(0)) return river->pacer;
+    return racer < sprint.seats ? river->distance[racer] : river->guests[racer - SKIDLINE_GUEST(0, 1)];
+}
+
+// The sort is stable, as that of the standings is, so the seats come in the same order.
+static size_t order(void *user, const void *state, uint8_t *racers) {
+    (void)user;
+    int count = 2 * sprint.seats + 1;
+    for (int boat = 0; boat < count; boat++) {
+        uint8_t racer = boat < sprint.seats ? boat : boat < count - 1 ? SKIDLINE_GUEST(boat - sprint.seats, 1) : SKIDLINE_BOT(0);
+        int place = boat;
+        for (; place > 0 && rowed(state, racers[place - 1]) < rowed(state, racer); place--) racers[place] = racers[place - 1];
+        racers[place] = racer;
+    }
+    return count;
+}
+
 static void check(SkidlineCode code) {
     if (code == SKIDLINE_CODE_OK) return;
     fprintf(stderr, "%s\n", skidline_last_error());
@@ -83,7 +104,7 @@ static void hear(SkidlineParty party, const char *folder, SkidlinePeer *peer) {
         if (news.kind == SKIDLINE_NEWS_KIND_LOAD) load(party);
         if (news.kind == SKIDLINE_NEWS_KIND_GO) {
             SkidlineGame game = {.state_size = sizeof(River), .seats = sprint.seats, .start = start, .step = step,
-                                 .ranking = ranking, .standings = standings, .effects = effects};
+                                 .ranking = ranking, .standings = standings, .effects = effects, .order = order};
             check(skidline_party_race(party, &game, folder, false, peer));
             check(skidline_party_send(party, SKIDLINE_NO_PLACE, (const uint8_t *)"good luck", 9));
         }
@@ -99,7 +120,8 @@ static bool row(SkidlineParty party, SkidlinePeer peer) {
     static unsigned stroke;
     River now, was, is;
     SkidlineRefresh refresh;
-    check(skidline_peer_refresh(peer, stroke++ % 10 + sprint.seat % 3, NULL, &now, sizeof now, &refresh));
+    unsigned guest = 3 + sprint.seat % 4;
+    check(skidline_peer_refresh(peer, stroke++ % 10 + sprint.seat % 3 + 16 * guest, NULL, &now, sizeof now, &refresh));
     // A player who was removed has no result. It gets that from the others, and has a seat in the next race.
     bool has_result = refresh.status == SKIDLINE_STATUS_FINISHED || refresh.status == SKIDLINE_STATUS_VOID;
     if (has_result && scored != peer) check(skidline_party_score(party, scored = peer));
@@ -115,6 +137,14 @@ static bool row(SkidlineParty party, SkidlinePeer peer) {
     for (int seat = 0; seat < sprint.seats; seat++)
         offsets[seat] = 0.9 * (offsets[seat] + (frame == SKIDLINE_NO_FRAME ? 0 : (double)was.distance[seat] - is.distance[seat]));
     return refresh.done;
+}
+
+static void show_order(SkidlinePeer peer) {
+    SkidlineStatement result;
+    if (skidline_peer_result(peer, &result) != SKIDLINE_CODE_OK) return;
+    printf("order:");
+    for (int at = 0; at < result.racers; at++) printf(" %d. %d", result.order_places[at], result.order[at]);
+    puts("");
 }
 
 int main(int argc, char **argv) {
@@ -149,6 +179,7 @@ int main(int argc, char **argv) {
         if (view.can_start_with_all && view.members == atoi(argv[2])) check(skidline_party_start(party));
         if (!peer && view.is_cup_over) break;
         if (!peer || !row(party, peer)) continue;
+        show_order(peer);
         check(skidline_peer_proof_json(peer, NULL, 0, &count));
         if (count > 1) puts("somebody cheated");
         check(skidline_peer_free(peer));
@@ -160,6 +191,11 @@ int main(int argc, char **argv) {
     check(skidline_party_cup(party, scores, SKIDLINE_MAX_SEATS, &count));
     for (size_t at = 0; at < count && at < SKIDLINE_MAX_SEATS; at++)
         printf("cup: %s has %u, and came %d in the last\n", scores[at].key.hex, (unsigned)scores[at].points, scores[at].places[3]);
+    SkidlineScore table[SKIDLINE_MAX_RACERS];
+    check(skidline_party_table(party, table, SKIDLINE_MAX_RACERS, &count));
+    for (size_t at = 0; at < count && at < SKIDLINE_MAX_RACERS; at++)
+        printf("table: %s%s has %u\n", table[at].bot != SKIDLINE_NO_PLACE ? "the bot" : table[at].guest ? "the guest of " : "",
+               table[at].key.hex, (unsigned)table[at].points);
     printf("predicted %d confirmed %d cancelled %d corrections %d\n", splashes[0], splashes[1], splashes[2], corrections);
     check(skidline_party_free(party));
 }

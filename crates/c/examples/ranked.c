@@ -59,6 +59,9 @@ static SkidlinePeer begin(SkidlineLeague league) {
     check(skidline_league_seats(league, seats, SKIDLINE_MAX_SEATS, &count));
     printf("%s %s race %s in seat %d, in mode %s of season %s\n", seats[call->seat].name, call->is_rejoin ? "rejoins" : "joins", call->race,
            call->seat, call->mode, call->season);
+    printf("the seed draws the choice \"%s\", of", seats[call->seed[0] % count].choice);
+    for (size_t seat = 0; seat < count; seat++) printf(" \"%s\"", seats[seat].choice);
+    puts("");
 
     SkidlineGame game = {.user = call, .release = free, .build = BUILD, .state_size = sizeof(River), .seats = count,
                          .start = start, .step = step, .ranking = ranking, .standings = standings, .settled = settled};
@@ -97,11 +100,12 @@ int main(int argc, char **argv) {
         while (check(skidline_league_poll(league, &news)), news.kind != SKIDLINE_BULLETIN_KIND_NONE) {
             puts(news.text);
             if (news.kind == SKIDLINE_BULLETIN_KIND_READY) is_idle = true;
+            if (news.kind == SKIDLINE_BULLETIN_KIND_QUEUE_LENGTH && news.waiting == 1) puts("A game could offer bots now.");
             if (news.kind == SKIDLINE_BULLETIN_KIND_CALLED && !(peer = begin(league))) is_idle = true, races--;
             if (news.kind == SKIDLINE_BULLETIN_KIND_CALLED_OFF) check(skidline_peer_abandon(peer)), peer = 0, is_idle = true;
             if (news.kind == SKIDLINE_BULLETIN_KIND_FAILED) status = 1, races = 0, is_idle = true;
             if (news.kind == SKIDLINE_BULLETIN_KIND_CLOSED) return check(skidline_league_free(league)), check(skidline_leavers_wait()), status;
         }
-        if (is_idle) check(races > 0 ? skidline_league_queue(league, &(SkidlineEntry){.name = argv[1], .mode = argv[4]}) : skidline_league_close(league));
+        if (is_idle) check(races > 0 ? skidline_league_queue(league, &(SkidlineEntry){.name = argv[1], .mode = argv[4], .choice = "Thames"}) : skidline_league_close(league));
     }
 }

@@ -11,6 +11,10 @@
 #include <stddef.h>
 #include <stdint.h>
 
+// A racer is a seat's number, or one of these: guest 1 or 2 of a seat, or a bot from 0 to 47.
+#define SKIDLINE_GUEST(seat, number) ((uint8_t)((seat) + 20 * (number)))
+#define SKIDLINE_BOT(number) ((uint8_t)(100 + (number)))
+
 // A function that takes a struct is exported with the number of the structs' layout, so that a program
 // and a library of two releases can't misread each other. Call it by the short name.
 #define skidline_check_determinism skidline_check_determinism_v3
@@ -32,6 +36,7 @@
 #define skidline_party_poll skidline_party_poll_v3
 #define skidline_party_race skidline_party_race_v3
 #define skidline_party_seats skidline_party_seats_v3
+#define skidline_party_table skidline_party_table_v3
 #define skidline_peer_effects skidline_peer_effects_v3
 #define skidline_peer_holdup skidline_peer_holdup_v3
 #define skidline_peer_join skidline_peer_join_v3
@@ -49,6 +54,9 @@
 
 // The most seats a race can have.
 #define SKIDLINE_MAX_SEATS 12
+
+// The most racers a race can have: seats, guests and bots.
+#define SKIDLINE_MAX_RACERS 48
 
 // The most bytes in a result's payload.
 #define SKIDLINE_MAX_PAYLOAD 256
@@ -184,6 +192,8 @@ typedef enum {
   SKIDLINE_BULLETIN_KIND_FAILED,
   // The last news. After skidline_league_close, nothing is left to hand in.
   SKIDLINE_BULLETIN_KIND_CLOSED,
+  // So many are `waiting`. It comes after a few seconds in the queue, and at each change.
+  SKIDLINE_BULLETIN_KIND_QUEUE_LENGTH,
 } SkidlineBulletinKind;
 
 typedef enum {
@@ -376,6 +386,10 @@ typedef struct {
   size_t (*save)(void *user, const void *state, uint8_t *bytes, size_t room);
   // The reverse, into a state that comes zeroed. If the bytes make no sense it returns false, and leaves nothing to discard.
   bool (*load)(void *user, void *state, const uint8_t *bytes, size_t size);
+  // Optional: gives guests and bots a place. It is asked of the starting state, which must have them all, and then once there is a ranking.
+  // It writes up to SKIDLINE_MAX_RACERS, winner first, and returns how many.
+  // Each is a seat, a SKIDLINE_GUEST or a SKIDLINE_BOT, and the seats must be in the order of the ranking.
+  size_t (*order)(void *user, const void *state, uint8_t *racers);
 } SkidlineGame;
 
 // A check of determinism that lets the engine's own frames come between its steps. Never 0, and never reused.
@@ -436,6 +450,8 @@ typedef struct {
   uint8_t friends;
   // The player agrees to rivals who are over 110 ms away, if there are no nearer ones.
   bool goes_far;
+  // What the player has picked, such as a kart and a track, in up to 64 bytes of plain text.
+  const char *choice;
 } SkidlineEntry;
 
 // News of a league.
@@ -445,6 +461,8 @@ typedef struct {
   char race[65];
   // A sentence to show.
   char text[512];
+  // For QUEUE_LENGTH, how many wait for this mode and build, the player too.
+  uint32_t waiting;
 } SkidlineBulletin;
 
 // A public key as a roster has it: 64 hex digits, and a zero.
@@ -493,12 +511,15 @@ typedef struct {
   bool is_rejoin;
   // The default settings, with the input delay that the league has fitted to these seats, and a wait of 4 s for any that are late.
   SkidlineConfig config;
+  // Random bytes that no player could pick.
+  uint8_t seed[32];
 } SkidlineCall;
 
-// The player in a seat. Its name is a stranger's bytes.
+// The player in a seat. Its name and choice are a stranger's bytes.
 typedef struct {
   SkidlinePublicKey key;
   char name[65];
+  char choice[65];
 } SkidlineEntrant;
 
 // A life as a roster has it: 16 hex digits, and a zero.
@@ -628,6 +649,10 @@ typedef struct {
   uint32_t points;
   // Its place in each race so far, from 1, or 0.
   uint8_t places[16];
+  // 1 or 2 for a guest of the member with that key, and otherwise 0.
+  uint8_t guest;
+  // The number of a bot, whose key is empty, and otherwise SKIDLINE_NO_PLACE.
+  uint8_t bot;
 } SkidlineScore;
 
 // Who this player is, and in which race.
@@ -693,7 +718,7 @@ typedef struct {
   uint8_t hash[32];
   // By seat, the refreshes that a quorum of the others missed for want of its inputs.
   uint32_t charged[SKIDLINE_MAX_SEATS];
-  // By seat, its place from 1, which those who drew share. All 0 if void.
+  // By seat, its place among the seats, from 1, which those who drew share. All 0 if void.
   uint8_t places[SKIDLINE_MAX_SEATS];
   // By seat, its team, or SKIDLINE_NO_TEAM.
   uint8_t teams[SKIDLINE_MAX_SEATS];
@@ -703,6 +728,12 @@ typedef struct {
   uint8_t payload[SKIDLINE_MAX_PAYLOAD];
   // The result's identity, which is the same whichever seat hands it in.
   uint8_t id[32];
+  // How many racers `order` has: the seats, and any guests and bots. None if void.
+  uint8_t racers;
+  // Winner first. Each is a seat, a SKIDLINE_GUEST or a SKIDLINE_BOT.
+  uint8_t order[SKIDLINE_MAX_RACERS];
+  // The place of each of those among all of them, from 1.
+  uint8_t order_places[SKIDLINE_MAX_RACERS];
 } SkidlineStatement;
 
 // The link to one other seat. All zero for this peer's own seat.
@@ -1042,11 +1073,17 @@ SkidlineCode skidline_party_seats_v3(SkidlineParty party,
                                      size_t room,
                                      size_t *count);
 
-// Gives everyone who has a place in the cup, the leader first. The last three arguments are as for the members.
+// Gives every member who has a place in the cup, the leader first. The last three arguments are as for the members.
 SkidlineCode skidline_party_cup_v3(SkidlineParty party,
                                    SkidlineScore *scores,
                                    size_t room,
                                    size_t *count);
+
+// The same, with any guests and bots among them.
+SkidlineCode skidline_party_table_v3(SkidlineParty party,
+                                     SkidlineScore *scores,
+                                     size_t room,
+                                     size_t *count);
 
 // Joins a race, or after a crash rejoins it. Refresh straight away.
 SkidlineCode skidline_peer_join_v3(const SkidlineGame *game,

@@ -2,7 +2,7 @@
 
 use std::ffi::{CStr, c_char, c_void};
 
-use skidline_sync::{self as sync, BadRanking, Details, Fields, Frame, Roster, Seat, Seats};
+use skidline_sync::{self as sync, BadRanking, Details, Fields, Frame, Racer, Roster, Seat, Seats};
 
 use crate::boundary::{Code, Failure, read};
 use crate::event::Event;
@@ -11,6 +11,9 @@ use crate::state::State;
 /// The most seats a race can have.
 pub const MAX_SEATS: usize = 12;
 const _: () = assert!(MAX_SEATS == sync::MAX_SEATS);
+/// The most racers a race can have: seats, guests and bots.
+pub const MAX_RACERS: usize = 48;
+const _: () = assert!(MAX_RACERS == sync::MAX_RACERS);
 /// The most bytes in a result's payload.
 pub const MAX_PAYLOAD: usize = 256;
 const _: () = assert!(MAX_PAYLOAD == Details::MAX_PAYLOAD);
@@ -150,6 +153,12 @@ pub struct Game {
             bytes: *const u8,
             size: usize,
         ) -> bool,
+    >,
+    /// Optional: gives guests and bots a place. It is asked of the starting state, which must have them all, and then once there is a ranking.
+    /// It writes up to SKIDLINE_MAX_RACERS, winner first, and returns how many.
+    /// Each is a seat, a SKIDLINE_GUEST or a SKIDLINE_BOT, and the seats must be in the order of the ranking.
+    pub order: Option<
+        unsafe extern "C" fn(user: *mut c_void, state: *const c_void, racers: *mut u8) -> usize,
     >,
 }
 
@@ -308,6 +317,17 @@ impl sync::Game for Game {
             teams: teams.into_iter().take(self.seats).filter(|&it| it != NO_TEAM).collect(),
             payload: payload[..size].into(),
         }
+    }
+
+    fn order(&self, state: &State) -> Vec<Racer> {
+        let Some(order) = self.order else { return Vec::new() };
+        let mut racers = [UNWRITTEN; MAX_RACERS];
+        let count = unsafe { order(self.user, state.as_ptr(), racers.as_mut_ptr()) };
+        assert!(count <= MAX_RACERS, "{}", BadRanking::TooManyRacers(count));
+        let read = |&it: &u8| {
+            Racer::try_from(it).unwrap_or_else(|why| panic!("in the game's order, {why}"))
+        };
+        racers[..count].iter().map(read).collect()
     }
 
     fn standings(&self, state: &State) -> Vec<Seat> {

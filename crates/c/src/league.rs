@@ -23,6 +23,8 @@ struct Membership {
     peer: Option<Peer>,
 }
 
+const _: () = assert!(client::LONGEST_CHOICE == 64);
+
 static LEAGUES: Table<Membership> = Table::new("league");
 
 /// Which league a player is in, and how.
@@ -67,6 +69,8 @@ pub struct Entry {
     // It finds a race for a player whom nobody is near; the wait saved was not measured. It is off since every seat of such
     // a race can have 16 frames of lag, where a near race has 6. Turn it on if the player asks. See `journal/near-races.md`.
     pub goes_far: bool,
+    /// What the player has picked, such as a kart and a track, in up to 64 bytes of plain text.
+    pub choice: *const c_char,
 }
 
 #[repr(C)]
@@ -95,6 +99,8 @@ pub enum BulletinKind {
     Failed,
     /// The last news. After skidline_league_close, nothing is left to hand in.
     Closed,
+    /// So many are `waiting`. It comes after a few seconds in the queue, and at each change.
+    QueueLength,
 }
 
 /// News of a league.
@@ -105,6 +111,8 @@ pub struct Bulletin {
     pub race: [c_char; 65],
     /// A sentence to show.
     pub text: [c_char; 512],
+    /// For QUEUE_LENGTH, how many wait for this mode and build, the player too.
+    pub waiting: u32,
 }
 
 /// With skidline_league_seats, all that a league's race is made from. Every seat has the same, but for `seat` and `is_rejoin`.
@@ -123,13 +131,16 @@ pub struct Call {
     pub is_rejoin: bool,
     /// The default settings, with the input delay that the league has fitted to these seats, and a wait of 4 s for any that are late.
     pub config: Config,
+    /// Random bytes that no player could pick.
+    pub seed: [u8; 32],
 }
 
-/// The player in a seat. Its name is a stranger's bytes.
+/// The player in a seat. Its name and choice are a stranger's bytes.
 #[repr(C)]
 pub struct Entrant {
     pub key: PublicKey,
     pub name: [c_char; 65],
+    pub choice: [c_char; 65],
 }
 
 impl From<Option<Event>> for Bulletin {
@@ -137,6 +148,7 @@ impl From<Option<Event>> for Bulletin {
         let kind = event.as_ref().map_or(BulletinKind::None, |event| match event {
             Event::Ready => BulletinKind::Ready,
             Event::Waiting => BulletinKind::Waiting,
+            Event::QueueLength(_) => BulletinKind::QueueLength,
             Event::HeldUp(_) => BulletinKind::HeldUp,
             Event::Called => BulletinKind::Called,
             Event::CalledOff => BulletinKind::CalledOff,
@@ -150,7 +162,8 @@ impl From<Option<Event>> for Bulletin {
         });
         let race = if let Some(Event::Confirmed { race, .. }) = &event { race } else { "" };
         let text = event.as_ref().map(Event::to_string).unwrap_or_default();
-        Bulletin { kind, race: c_string(race), text: c_string(text) }
+        let waiting = if let Some(Event::QueueLength(count)) = event { count } else { 0 };
+        Bulletin { kind, race: c_string(race), text: c_string(text), waiting }
     }
 }
 
@@ -225,6 +238,7 @@ pub unsafe extern "C" fn skidline_league_queue(league: League, entry: *const Ent
         let friends = |code| client::Party { code, size: given.friends.into() };
         let entry = ranked::Entry {
             name: owned(given.name, "name")?.unwrap_or_default(),
+            choice: owned(given.choice, "choice")?.unwrap_or_default(),
             mode: owned(given.mode, "mode")?,
             region: owned(given.region, "region")?,
             token: owned(given.token, "token")?,
@@ -280,6 +294,7 @@ pub unsafe extern "C" fn skidline_league_call(league: League, out: *mut Call) ->
             seat: race.seat().into(),
             is_rejoin: race.called_off_at.is_none(),
             config: race.config().into(),
+            seed: race.call.seed(),
         })
     };
     unsafe { fill(out, || LEAGUES.with(league, look)) }
@@ -299,6 +314,7 @@ pub unsafe extern "C" fn skidline_league_seats(
         let all = keys.zip(entrants).map(|(key, it)| Entrant {
             key: PublicKey { hex: c_string(key) },
             name: c_string(&it.name),
+            choice: c_string(&it.choice),
         });
         unsafe { copy_all(Vec::from_iter(all).into_iter(), seats, room) }
     };

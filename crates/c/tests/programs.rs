@@ -584,8 +584,20 @@ fn cup(folder: &Path, name: &str, programs: &mut [Command]) -> Vec<u32> {
         Vec::from_iter(lines.map(String::from))
     };
     assert_eq!(agreed(&said[0]).len(), 4 + players);
+    let with_guests = |said: &str| {
+        let lines =
+            said.lines().filter(|it| it.starts_with("order: ") || it.starts_with("table: "));
+        Vec::from_iter(lines.map(String::from))
+    };
+    let (all, count) = (2 * players + 1, |text| said[0].matches(text).count());
+    assert_eq!(
+        (count("table: "), count("table: the guest of "), count("table: the bot")),
+        (all, players, 1)
+    );
+    assert_eq!((count(". 100"), count(". 20"), count(&format!(" {all}. "))), (4, 4, 4));
     Vec::from_iter(said.iter().map(|its| {
         assert_eq!(agreed(its), agreed(&said[0]));
+        assert_eq!(with_guests(its), with_guests(&said[0]));
         assert_eq!(its.matches("says good luck").count(), 4 * (players - 1));
         let counts = its.lines().last().unwrap().split(' ').filter_map(|it| it.parse().ok());
         let [predicted, confirmed, cancelled, corrections] = Vec::<u32>::from_iter(counts)[..]

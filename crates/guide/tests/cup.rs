@@ -33,3 +33,17 @@ fn so_does_one_alone() {
 fn so_do_three_over_ice_and_one_who_ends_the_last_race_with_no_result_has_the_whole_cup() {
     race(Command::new(env!("CARGO_BIN_EXE_coins-cup-ice")).env("QUITTER", "kart-2"), 3);
 }
+
+/// That of `docs/grid.md`.
+#[test]
+fn a_couch_of_two_and_six_bots_are_in_the_table() {
+    let folder = tempfile::tempdir().unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_regatta")).current_dir(&folder).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(["Player(", "Guest(", "Bot("].map(|it| said.matches(it).count()), [1, 1, 6]);
+    assert!(
+        said.starts_with("placed 1. bot 5, ") && said.contains("Bot(5) has 8 points"),
+        "{said}"
+    );
+}

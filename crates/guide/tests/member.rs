@@ -101,6 +101,28 @@ fn three_players_race_twice_and_each_result_is_counted() {
     assert!(last.join("over").exists(), "her next launch would be called to it again");
 }
 
+/// That of `docs/grid.md`.
+#[test]
+fn choices_fill_a_grid_of_eight_and_one_who_waits_alone_is_told() {
+    let venue = Venue::open();
+    let start = |who: [&str; 2]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_regatta"));
+        command.args(who).arg(&venue.options.url).current_dir(&venue.folder);
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        (BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap), child)
+    };
+    let mut ann = start(["Ann", "pair"]);
+    assert!(ann.0.any(|line| line == "Race against bots instead?"));
+    let placed = [ann, start(["Bob", "scull"]), start(["Cy", "punt"])].map(|(said, mut child)| {
+        let said = Vec::from_iter(said);
+        assert!(child.wait().unwrap().success(), "{said:?}");
+        assert!(said.iter().any(|it| it.contains("The league has counted the result")), "{said:?}");
+        said.into_iter().find(|it| it.starts_with("placed ")).unwrap()
+    });
+    assert_eq!([". seat", ". guest 1", ". bot"].map(|it| placed[0].matches(it).count()), [3, 1, 4]);
+    assert!(placed.iter().all(|it| *it == placed[0]), "{placed:?}");
+}
+
 #[test]
 fn a_crash_keeps_the_call_but_not_its_life_and_the_one_who_came_has_it_called_off() {
     let mut venue = Venue::open();

@@ -7,11 +7,22 @@ use skidline_sync::Input;
 pub struct Controls {
     /// Whether the button is down.
     pub button: bool,
-    /// It stands for another game's analog stick: it steers nothing, but the race's dice depend on it.
+    /// Its lowest bits are the buttons of any [guests](crate::Pick::guests). In a race with a stick it stands for another
+    /// game's analog one: it steers nothing, but the race's dice depend on it.
     pub stick: u32,
 }
 
 impl Controls {
+    /// The same with the button of the seat's own `player`, who is 0, or of its guest of that number, down or up.
+    pub fn with(self, player: u8, is_down: bool) -> Controls {
+        Controls::from_bits(self.to_bits() & !(1 << player) | u64::from(is_down) << player)
+    }
+
+    /// Whether that player's is down.
+    pub fn is_down(self, player: u8) -> bool {
+        self.to_bits() >> player & 1 == 1
+    }
+
     /// The part of the stick that a race with `bits` of them reads.
     pub(crate) fn stick_within(self, bits: u32) -> u32 {
         self.stick & u32::MAX.unbounded_shr(u32::BITS.saturating_sub(bits))

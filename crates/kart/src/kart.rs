@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use skidline_sync::Frame;
 
-use crate::{METRE, PACE, Track};
+use crate::{METRE, Model, PACE, Track};
 
 /// The longest press that is a tap, in frames. A longer one is a skid.
 const TAP_FRAMES: u8 = 8;
@@ -72,7 +72,7 @@ impl Kart {
     }
 
     /// One frame of driving. `cruise` is the speed it would hold with no help or hindrance.
-    pub(crate) fn drive(&mut self, track: &Track, button: bool, cruise: i64) {
+    pub(crate) fn drive(&mut self, track: &Track, model: Model, button: bool, cruise: i64) {
         let bend = track.bend(self.distance);
         if button {
             self.hold(bend);
@@ -82,7 +82,7 @@ impl Kart {
         if Track::is_pad(self.distance, self.offset) {
             self.boost = self.boost.max(PAD_BOOST_FRAMES);
         }
-        self.speed += (cruise + PACE * self.extra_percent() / 100 - self.speed) / 8;
+        self.speed += (cruise + PACE * self.extra_percent(model) / 100 - self.speed) / 8;
         let curve = track.curve(self.distance);
         self.steer(bend, curve);
         // The inside of a bend is shorter. Half the true gain leaves the outside a chance.
@@ -114,13 +114,13 @@ impl Kart {
         (self.held, self.charge) = (0, 0);
     }
 
-    fn extra_percent(&self) -> i64 {
+    fn extra_percent(&self, model: Model) -> i64 {
         if self.spin > 0 {
             return -40;
         }
         let boost = if self.boost > 0 { 30 } else { 0 };
         let skid = if self.is_skidding() { -10 } else { 0 };
-        boost + skid + i64::from(self.draft) / 10
+        boost + model.edge(self.boost > 0) + skid + i64::from(self.draft) / 10
     }
 
     fn lane(&self) -> i64 {

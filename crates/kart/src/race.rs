@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use skidline_sync::{Frame, Seat, Seats};
 
 use crate::dice::Dice;
-use crate::{Kart, METRE};
+use crate::{Kart, METRE, Slot};
 
 /// Everything that changes during a race.
 #[derive(Debug, PartialEq, Eq)]
@@ -37,21 +37,20 @@ impl Race {
         self.frame
     }
 
-    /// The karts, in seat order.
+    /// The karts, by their [slots](Slot).
     pub fn karts(&self) -> &[Kart] {
         &self.karts
     }
 
-    /// Every seat as things stand, leader first.
-    pub fn standings(&self) -> Vec<Seat> {
+    /// Every kart as things stand, leader first.
+    pub fn standings(&self) -> Vec<Slot> {
         let mut seats: Vec<Seat> = Seats::first(self.karts.len()).iter().collect();
         seats.sort_by_key(|&seat| self.merit(seat));
         seats
     }
 
-    /// The seats that nothing parts from the one before them in the standings.
-    pub(crate) fn tied(&self) -> Seats {
-        let standings = self.standings();
+    /// The seats that nothing parts from the one before them in these `standings`.
+    pub(crate) fn tied(&self, standings: &[Seat]) -> Seats {
         let level = standings.windows(2).filter(|pair| self.merit(pair[0]) == self.merit(pair[1]));
         level.map(|pair| pair[1]).collect()
     }
@@ -61,15 +60,15 @@ impl Race {
         (kart.finished.unwrap_or(Frame::NEVER), Reverse(kart.distance))
     }
 
-    /// Reads the payload of a result: for each seat, the frame in which it crossed the line, if it did.
+    /// Reads the payload of a result: for each slot, the frame in which it crossed the line, if it did.
     pub fn times(payload: &[u8]) -> Vec<Option<Frame>> {
         let frames = payload.as_chunks().0.iter().map(|&bytes| i32::from_le_bytes(bytes));
         frames.map(|frame| (frame >= 0).then_some(Frame(frame))).collect()
     }
 
-    /// Where `seat` stands, from 1, if it is in this race.
-    pub fn place(&self, seat: Seat) -> Option<usize> {
-        self.standings().iter().position(|&other| other == seat).map(|index| index + 1)
+    /// Where the kart in `slot` stands, from 1, if it is in this race.
+    pub fn place(&self, slot: Slot) -> Option<usize> {
+        self.standings().iter().position(|&other| other == slot).map(|index| index + 1)
     }
 
     /// Becomes a picture of the race between two frames, `share` 256ths of the way to `next`.

@@ -1,10 +1,10 @@
 //! The game as a session sees it: the start, a step, the finish, saving and loading.
 
 use serde::{Deserialize, Serialize};
-use skidline_sync::{Details, FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Seat};
+use skidline_sync::{Details, FRAMES_PER_SECOND, Frame, Game, MAX_GUESTS, MAX_SEATS, Racer, Seat};
 
 use crate::dice::Dice;
-use crate::{Controls, Kart, METRE, PACE, Race, Track, ballast, contact};
+use crate::{Controls, Grid, Kart, METRE, Model, PACE, Race, Track, ballast, contact, pilot};
 
 const MAX_SECONDS: u32 = 24 * 60 * 60;
 const MAX_STATE_BYTES: usize = 15 << 20;
@@ -16,7 +16,7 @@ const FULL_CATCH_UP: i64 = 160 * METRE;
 /// What every peer must agree on before a race.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rules {
-    /// How many karts, 2 to 12.
+    /// How many seats, 2 to 12.
     pub seats: usize,
     /// How long the race lasts, up to a day: at least 90% of this and at most 120%.
     pub seconds: u32,
@@ -33,19 +33,22 @@ fn is_zero(bits: &u32) -> bool {
     *bits == 0
 }
 
-impl Rules {
-    /// Reads what [`Game::rules`] wrote, if a race can have such rules.
-    pub fn from_text(text: &str) -> Option<Rules> {
-        let rules: Rules = serde_json::from_str(text).ok()?;
-        let fits = (1..=MAX_SEATS).contains(&rules.seats) && rules.state_bytes <= MAX_STATE_BYTES;
-        fits.then_some(rules)
-    }
+/// What [`Game::rules`] writes.
+#[derive(Serialize, Deserialize)]
+struct Terms {
+    #[serde(flatten)]
+    rules: Rules,
+    #[serde(default, skip_serializing_if = "Grid::is_plain")]
+    grid: Grid,
 }
 
 /// The kart game: the rules and the track, which never change during a race.
 #[derive(Clone, Debug)]
 pub struct Skidline {
     rules: Rules,
+    grid: Grid,
+    /// By slot.
+    racers: Vec<Racer>,
     track: Track,
     /// The frames that the winner should take.
     par: i32,
@@ -60,11 +63,35 @@ impl Skidline {
     /// # Panics
     /// If no race can have `rules.seats` seats.
     pub fn new(rules: Rules) -> Skidline {
+        Skidline::with_grid(rules, Grid::default())
+    }
+
+    /// Reads what [`Game::rules`] wrote, if a race can have such rules.
+    pub fn from_text(text: &str) -> Option<Skidline> {
+        let Terms { rules, grid } = serde_json::from_str(text).ok()?;
+        let fits = (1..=MAX_SEATS).contains(&rules.seats) && rules.state_bytes <= MAX_STATE_BYTES;
+        fits.then(|| Skidline::with_grid(rules, grid))
+    }
+
+    /// As [`new`](Skidline::new), with guests, bots or the players' choices.
+    pub fn with_grid(rules: Rules, grid: Grid) -> Skidline {
         assert!((1..=MAX_SEATS).contains(&rules.seats), "no race has {} seats", rules.seats);
         let par = rules.seconds.clamp(1, MAX_SECONDS) as i32 * FRAMES_PER_SECOND;
         let length = i64::from(par) * PACE;
         let start = (-length).rem_euclid(Track::LAP);
-        Skidline { rules, track: Track::new(Dice(rules.seed)), par, start, finish: start + length }
+        let track = Track::new(Dice(grid.track.map_or(rules.seed, u64::from)));
+        let racers = grid.racers(rules.seats);
+        Skidline { rules, grid, racers, track, par, start, finish: start + length }
+    }
+
+    /// Who has each [slot](crate::Slot).
+    pub fn racers(&self) -> &[Racer] {
+        &self.racers
+    }
+
+    /// What the players have picked.
+    pub fn grid(&self) -> &Grid {
+        &self.grid
     }
 
     /// The road.
@@ -106,18 +133,24 @@ impl Game for Skidline {
     type Input = Controls;
 
     fn rules(&self) -> String {
-        serde_json::to_string(&self.rules).expect("plain numbers always encode")
+        serde_json::to_string(&Terms { rules: self.rules, grid: self.grid.clone() })
+            .expect("plain numbers always encode")
     }
 
     fn build(&self) -> String {
         crate::BUILD.into()
     }
 
+    fn buttons(&self) -> u64 {
+        let has_guests = self.racers.iter().any(|it| matches!(it, Racer::Guest(..)));
+        if has_guests { (2 << MAX_GUESTS) - 1 } else { 1 }
+    }
+
     fn start(&mut self) -> Race {
-        let Rules { seats, state_bytes, seed, .. } = self.rules;
+        let (Rules { state_bytes, seed, .. }, count) = (self.rules, self.racers.len());
         let mut dice = Dice(!seed);
-        let mut karts: Vec<Kart> = (0..seats).map(|slot| Kart::on_grid(self.start, slot)).collect();
-        karts.rotate_left(dice.roll() as u8 as usize % seats);
+        let mut karts: Vec<Kart> = (0..count).map(|slot| Kart::on_grid(self.start, slot)).collect();
+        karts.rotate_left(dice.roll() as u8 as usize % count);
         let ballast = ballast::new(state_bytes, Dice(dice.roll()));
         Race { frame: Frame::START, dice, karts, ballast }
     }
@@ -126,16 +159,25 @@ impl Game for Skidline {
         race.frame = frame;
         let leader = race.karts.iter().map(|kart| kart.distance).fold(i64::MIN, i64::max);
         let field_speed = self.field_speed(leader, frame);
-        for (index, kart) in race.karts.iter_mut().enumerate() {
-            let input = inputs.get(index).copied().flatten();
-            let button = input.map(|it| it.button);
+        for (&racer, kart) in self.racers.iter().zip(&mut race.karts) {
+            let input = racer.seat().and_then(|seat| *inputs.get(seat.index())?);
+            let model = racer.seat().map_or(Model::Standard, |seat| self.grid.pick(seat).model);
+            let button = match racer {
+                Racer::Seat(_) => input.map(|it| it.button),
+                Racer::Guest(_, number) => input.map(|it| it.is_down(number)),
+                Racer::Bot(number) => Some(pilot::button(
+                    kart,
+                    &self.track,
+                    Dice(self.rules.seed ^ u64::from(number) << 56),
+                )),
+            };
             race.dice.stir((kart.distance as u64) << 2 | button.map_or(2, u64::from));
             if self.rules.stick_bits > 0 {
                 race.dice
                     .stir(input.unwrap_or_default().stick_within(self.rules.stick_bits).into());
             }
             let catch_up = (leader - kart.distance).min(FULL_CATCH_UP) * PACE / (4 * FULL_CATCH_UP);
-            kart.drive(&self.track, button == Some(true), field_speed + catch_up);
+            kart.drive(&self.track, model, button == Some(true), field_speed + catch_up);
             if kart.distance >= self.finish {
                 kart.finished.get_or_insert(frame);
             }
@@ -153,7 +195,7 @@ impl Game for Skidline {
     fn load(&self, bytes: &[u8]) -> Option<Race> {
         let ((frame, dice, karts), ballast): ((_, _, Vec<Kart>), _) =
             postcard::take_from_bytes(bytes).ok()?;
-        let fits = karts.len() == self.rules.seats
+        let fits = karts.len() == self.racers.len()
             && karts.iter().all(Kart::is_in_range)
             && ballast.len() == self.rules.state_bytes;
         fits.then(|| Race { frame, dice, karts, ballast: ballast.to_vec() })
@@ -167,18 +209,24 @@ impl Game for Skidline {
     }
 
     fn ranking(&self, race: &Race) -> Option<Vec<Seat>> {
-        self.is_over(race).then(|| race.standings())
+        self.is_over(race).then(|| self.standings(race))
     }
 
-    /// A dead heat is a draw. The payload has each kart's time: see [`Race::times`].
+    /// A dead heat of two seats is a draw. The payload has each kart's time: see [`Race::times`].
     fn details(&self, race: &Race) -> Details {
         let frame = |kart: &Kart| kart.finished.map_or(-1, |it| it.0);
         let payload = race.karts.iter().flat_map(|kart| frame(kart).to_le_bytes()).collect();
-        Details { tied: race.tied(), teams: Vec::new(), payload }
+        Details { tied: race.tied(&self.standings(race)), teams: Vec::new(), payload }
+    }
+
+    fn order(&self, race: &Race) -> Vec<Racer> {
+        race.standings().into_iter().map(|slot| self.racers[slot.index()]).collect()
     }
 
     fn standings(&self, race: &Race) -> Vec<Seat> {
-        race.standings()
+        let mut slots = race.standings();
+        slots.retain(|it| it.index() < self.rules.seats);
+        slots
     }
 
     fn finished_at(&self, race: &Race, seat: Seat) -> Option<Frame> {

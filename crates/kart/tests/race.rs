@@ -1,7 +1,7 @@
 //! Whole races, through the interface that a session uses.
 
-use skidline_kart::{Bot, Controls, Kart, Race, Rules, Skidline};
-use skidline_sync::{Frame, Game, Hash, Time, check_determinism};
+use skidline_kart::{Bot, Choice, Controls, Grid, Kart, Model, Pick, Race, Rules, Skidline};
+use skidline_sync::{Frame, Game, Hash, Input, Seat, Time, check_determinism};
 
 const RULES: Rules = Rules { seats: 8, seconds: 60, state_bytes: 0, stick_bits: 0, seed: 1 };
 
@@ -213,4 +213,77 @@ fn the_state_depends_on_each_bit_of_the_stick_that_the_rules_have_and_on_no_othe
         };
         assert!((0..32).all(|bit| (after(1 << bit) != after(0)) == (bit < stick_bits)));
     }
+}
+
+fn on_grid(seats: usize, seed: u64, grid: Grid) -> Table {
+    let mut game = Skidline::with_grid(Rules { seats, seed, seconds: 30, ..RULES }, grid);
+    Table { race: game.start(), game }
+}
+
+fn couch(guests: u8) -> Grid {
+    Grid { karts: 8, picks: vec![Pick::default(), Pick { guests, ..Pick::default() }], track: None }
+}
+
+#[test]
+fn a_full_grid_survives_rollbacks_and_its_rules_are_read_back() {
+    let Table { mut game, .. } = on_grid(3, 1, Grid { track: Some(7), ..couch(2) });
+    let input = |frame: Frame, _| Some(Controls::from_bits(frame.0 as u64 / 11));
+    check_determinism(&mut game, 3, 2200, input).unwrap();
+    let read = Skidline::from_text(&game.rules()).unwrap();
+    assert_eq!((read.grid(), read.racers().len(), read.buttons()), (game.grid(), 8, 7));
+    assert!(read.racers().is_sorted(), "a result's racers are given their slots by sorting");
+    let plain = Grid { picks: vec![Pick::default(); 8], ..Grid::default() };
+    let rules = Skidline::with_grid(RULES, plain).rules();
+    assert_eq!(rules, r#"{"seats":8,"seconds":60,"state_bytes":0,"seed":1}"#);
+}
+
+#[test]
+fn each_button_of_a_couch_drives_one_kart() {
+    for (player, slot) in [(0, 1), (1, 3), (2, 4)] {
+        let Table { mut game, mut race } = on_grid(3, 1, couch(2));
+        game.step(&mut race, Frame(0), &[None, Some(Controls::default().with(player, true)), None]);
+        let held = Vec::from_iter((0..5).filter(|&it| race.karts()[it].held > 0));
+        assert_eq!(held, [slot]);
+    }
+}
+
+/// The mean place of seat 0 among eight karts.
+fn mean_place(grid: &Grid, seats: usize, players: impl Fn(Rules) -> Players) -> f64 {
+    let place = |seed| {
+        let table = on_grid(seats, seed, grid.clone()).finish(players(Rules { seed, ..RULES }));
+        table.race.place(Seat::new(0).unwrap()).unwrap()
+    };
+    (0..300).map(place).sum::<usize>() as f64 / 300.0
+}
+
+#[test]
+fn the_games_bots_beat_an_idler_and_lose_to_an_expert() {
+    let grid = Grid { karts: 8, ..Grid::default() };
+    let idler = mean_place(&grid, 1, |_| Box::new(|_, _, _| None));
+    let expert = mean_place(&grid, 1, experts);
+    assert!(idler > 6.0 && expert < 3.0, "{idler} {expert}");
+}
+
+#[test]
+fn the_sprinter_pays_off_only_with_skill() {
+    let places = |players: &dyn Fn(Rules) -> Players| {
+        let grid = |model| Grid { picks: vec![Pick { model, guests: 0 }], ..Grid::default() };
+        [Model::Sprinter, Model::Cruiser].map(|it| mean_place(&grid(it), 8, players))
+    };
+    let (skilled, random) = (places(&experts), places(&|rules| bots(rules.seed, 3.0)));
+    assert!(
+        skilled[0] + 0.4 < skilled[1] && (random[0] - random[1]).abs() < 0.4,
+        "{skilled:?} {random:?}"
+    );
+}
+
+#[test]
+fn a_vote_for_a_track_is_drawn_and_any_text_is_some_choice() {
+    let sprinter = Choice { model: Model::Sprinter, track: Some(7) };
+    let texts = [&sprinter.to_text(), "", "tank 9", "cruiser 99999"];
+    let grids = [0, 1].map(|lot| Grid::of_choices(texts, [lot; 32]));
+    assert_eq!(grids.each_ref().map(|it| it.track), [Some(7), Some(9)]);
+    let models = Vec::from_iter(grids[0].picks.iter().map(|it| it.model));
+    assert_eq!(models, [Model::Sprinter, Model::Standard, Model::Standard, Model::Cruiser]);
+    assert!(Grid::of_choices([&*Choice::default().to_text(); 3], [1; 32]).is_plain());
 }

@@ -1,7 +1,7 @@
 //! Saved replays: as a crash or a power cut leaves them, and beside a result that they deny.
 
 use serde_json::Value;
-use skidline_kart::{Rules, Skidline};
+use skidline_kart::Skidline;
 use skidline_sync::{Details, Frame, Game, InvalidReplay, RaceResult, Replay, Replayed};
 use skidline_sync::{Roster, Rulings, Seat};
 
@@ -15,7 +15,7 @@ fn roster() -> Roster {
 }
 
 fn game(rules: &str) -> Option<Skidline> {
-    Rules::from_text(rules).map(Skidline::new)
+    Skidline::from_text(rules)
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize};
-use skidline_kart::{BOT_NAMES, Rules, Skidline, seal_of};
+use skidline_kart::{BOT_NAMES, Grid, Rules, Skidline, name_the_rest, seal_of};
 use skidline_party::{Call, Entry, Pledge, Start};
 use skidline_sync::{
     Bytes, Config, Hash, Life, PROTOCOL_VERSION, PerSeat, PublicKey, Roster, RosterError, Seat,
@@ -82,9 +82,14 @@ pub struct Card {
     /// What shows that every seat has vouched for all of this. A league's card has none, nor has one of an earlier version.
     #[serde(default, deserialize_with = "if_any")]
     pub start: Option<Box<Start>>,
+    /// The guests, the game's own bots, and what the players have picked. A card of an earlier version has none of those.
+    #[serde(default, deserialize_with = "if_any")]
+    pub grid: Grid,
 }
 
-fn if_any<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Box<Start>>, D::Error> {
+pub(crate) fn if_any<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
     Ok(Deserialize::deserialize(rest).unwrap_or_default())
 }
 
@@ -102,7 +107,16 @@ impl Card {
         let names = names.chain(std::iter::repeat(String::new()));
         let players = roster.seats().iter().zip(names).filter_map(player).collect();
         let (race, build) = (roster.race().into(), roster.build().unwrap_or_default().into());
-        Card { race, heat: 1, seconds, build, introducer: None, players, start: None }
+        Card {
+            race,
+            heat: 1,
+            seconds,
+            build,
+            introducer: None,
+            players,
+            start: None,
+            grid: Grid::default(),
+        }
     }
 
     /// What its players, whose `pledges` these are, are asked to vouch for.
@@ -117,7 +131,7 @@ impl Card {
         let mut call =
             Call::new(room.into(), self.heat, seats, &Config { input_delay, ..Config::default() });
         (call.build, call.settings) =
-            (self.build.clone(), digest(&(self.seconds, &self.introducer)));
+            (self.build.clone(), digest(&(self.seconds, &self.introducer, &self.grid)));
         call
     }
 
@@ -186,32 +200,30 @@ impl Card {
         self.race.rsplit_once('-').map_or(&self.race, |(room, _heat)| room)
     }
 
-    /// People whose names are alike are told apart by their seats.
+    /// By slot. People whose names are alike are told apart by their seats.
     pub fn names(&self) -> PerSeat<String> {
         let letters =
             |it: &Player| it.label().to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
         let is_taken = |player: &Player| {
             self.players.iter().filter(|it| !it.bot && letters(it) == letters(player)).count() > 1
         };
-        PerSeat::from_fn(|seat| match self.players.get(seat.index()) {
+        let mut names = PerSeat::from_fn(|seat| match self.players.get(seat.index()) {
             Some(player) if !player.bot && is_taken(player) => {
                 format!("{} ({seat})", player.label())
             }
             Some(player) if !player.bot => player.label(),
             _ => format!("{} (bot)", BOT_NAMES[seat.index()]),
-        })
+        });
+        name_the_rest(&mut names, &self.grid.racers(self.players.len()));
+        names
     }
 
     /// Call it only for a card that has a [`roster`](Card::roster).
     pub fn game(&self) -> Skidline {
         let hash = Hash::of(self.race.as_bytes());
         let seed = u64::from_le_bytes(std::array::from_fn(|at| hash.0[at]));
-        Skidline::new(Rules {
-            seats: self.players.len(),
-            seconds: self.seconds,
-            state_bytes: 0,
-            stick_bits: 0,
-            seed,
-        })
+        let (seats, seconds) = (self.players.len(), self.seconds);
+        let rules = Rules { seats, seconds, state_bytes: 0, stick_bits: 0, seed };
+        Skidline::with_grid(rules, self.grid.clone())
     }
 }

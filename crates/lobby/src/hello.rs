@@ -1,7 +1,7 @@
 //! What a guest and a host say to each other, and what the guest makes of it.
 
 use serde::{Deserialize, Serialize};
-use skidline_kart::BUILD;
+use skidline_kart::{BUILD, Pick};
 use skidline_party::{Call, Pledge, Vouch};
 use skidline_sync::PROTOCOL_VERSION;
 
@@ -19,6 +19,8 @@ pub struct Hello {
     pub(crate) pledge: Pledge,
     /// For the last.
     pub(crate) vouch: Option<Vouch>,
+    #[serde(default, deserialize_with = "crate::card::if_any")]
+    pub(crate) pick: Pick,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +66,7 @@ pub struct Applicant {
     player: Player,
     pub(crate) after: u32,
     lot: Lot,
+    pick: Pick,
 }
 
 pub(crate) fn version() -> String {
@@ -87,7 +90,18 @@ impl Refusal {
 impl Applicant {
     /// `after` is the last heat that this player was in, or 0.
     pub fn new(secret: Secret, player: Player, after: u32, lot: &Lot) -> Applicant {
-        Applicant { secret, player, after, lot: lot.clone() }
+        Applicant { secret, player, after, lot: lot.clone(), pick: Pick::default() }
+    }
+
+    /// With its kart, and those who share its keyboard.
+    pub fn bringing(self, pick: Pick) -> Applicant {
+        Applicant { pick, ..self }
+    }
+
+    /// An earlier process may have picked otherwise.
+    fn has_its_pick(&self, card: &Card) -> bool {
+        let seat = card.roster().ok().and_then(|it| it.seat_of(&self.player.key));
+        seat.is_some_and(|it| card.grid.pick(it) == self.pick) || !self.lot.has_vouched_for(card)
     }
 
     /// What to say. It changes once a call has been [heard](Applicant::hear), and must then be said again.
@@ -100,6 +114,7 @@ impl Applicant {
             after: self.after,
             pledge,
             vouch,
+            pick: self.pick,
         }
     }
 
@@ -107,7 +122,11 @@ impl Applicant {
     pub fn hear(&self, notice: Notice) -> Notice {
         let room = self.secret.name();
         match &notice {
-            Notice::Start(card) if card.room() != room || !card.is_true_to(&self.player) => {
+            Notice::Start(card)
+                if card.room() != room
+                    || !card.is_true_to(&self.player)
+                    || !self.has_its_pick(card) =>
+            {
                 return Notice::Refused(Refusal::FalseCard);
             }
             Notice::Calling(call) if call.party == room && call.number > self.after => {

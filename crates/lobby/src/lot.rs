@@ -35,6 +35,12 @@ impl Lot {
         spent.and_then(|it| it.2.take()).unwrap_or_else(random)
     }
 
+    pub(crate) fn has_vouched_for(&self, card: &Card) -> bool {
+        card.start
+            .as_ref()
+            .is_some_and(|start| self.lock().spent.is_some_and(|it| it.0 == start.call().hash()))
+    }
+
     /// What to tell the player, if the host may have seen a track and then called the race anew.
     pub fn warning(&self) -> Option<String> {
         let calls = self.lock().calls;

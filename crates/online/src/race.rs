@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use skidline_kart::Bot;
+use skidline_kart::{Bot, Controls};
 use skidline_lobby::Card;
 use skidline_net::{DataFolder, Launch, Player, Spool, Threads, now};
 use skidline_sync::{Config, Ending, Life, Obstacle, PROTOCOL_VERSION, Roster, Setup};
@@ -148,6 +148,7 @@ fn run_unless(
         return Ok(Exit::Ready);
     }
     say!("The input delay is {} frames.", setup.config.input_delay);
+    card.grid.track.inspect(|track| say!("The vote has gone to track {track}."));
     say!("You have seat {seat}. The roster and the result go to {}", folder.display());
 
     ways.reel.take().into_iter().for_each(Reel::stop);
@@ -182,9 +183,9 @@ fn run_unless(
             window.drive(player, &mut scene, lingerers)?
         }
         None => {
-            let bot = Bot::new(u64::from_le_bytes(life.0), PRESSES_PER_S);
+            let bot = |it| Bot::new(u64::from_le_bytes(life.0) ^ it as u64, PRESSES_PER_S);
             let mut driver = Headless {
-                bot,
+                bots: (0..scene.karts_of(seat).len()).map(bot).collect(),
                 quit: &screen.quit,
                 links,
                 warnings: &mut warnings,
@@ -237,9 +238,9 @@ fn run_unless(
     })
 }
 
-/// A bot at the button, and a commentary in the terminal.
+/// A bot at each button, and a commentary in the terminal.
 struct Headless<'a> {
-    bot: Bot,
+    bots: Vec<Bot>,
     quit: &'a AtomicBool,
     links: Survey,
     warnings: &'a mut Warnings,
@@ -251,8 +252,10 @@ struct Headless<'a> {
 }
 
 impl Driver for Headless<'_> {
-    fn button(&mut self) -> bool {
-        self.bot.button(now())
+    fn controls(&mut self) -> Controls {
+        let press =
+            |all: Controls, (player, bot): (u8, &mut Bot)| all.with(player, bot.button(now()));
+        (0..).zip(&mut self.bots).fold(Controls::default(), press)
     }
 
     fn quits(&mut self) -> bool {

@@ -1,10 +1,11 @@
 //! What a seat keeps, and what its last race is made from.
 
 use serde::{Deserialize, Serialize};
+use skidline_kart::Pick;
 use skidline_league_client::{Call, Client, Relay, Signed, http_client};
 use skidline_lobby::{Card, Link, Secret};
 use skidline_sync::{
-    Bytes, Life, MAX_SEATS, PROTOCOL_VERSION, PublicKey, Roster, SecretKey, Setup,
+    Bytes, Life, MAX_GUESTS, MAX_SEATS, PROTOCOL_VERSION, PublicKey, Roster, SecretKey, Setup,
 };
 use skidline_webrtc::{IceServer, Meeting, random};
 use wasm_bindgen::prelude::*;
@@ -21,6 +22,12 @@ pub struct Locker {
     pub expected: usize,
     /// And their input delay, if that is not fitted.
     pub fixed_delay: Option<u8>,
+    /// And up to how many karts the game's own bots fill them.
+    #[serde(default)]
+    pub grid: u8,
+    /// This player's kart, and how many more play at its keyboard.
+    #[serde(default)]
+    pub pick: Pick,
     /// The last race that got as far as the start.
     pub card: Option<Card>,
     pub is_over: bool,
@@ -111,6 +118,15 @@ pub fn locker_to_queue(
     Ok(serde_json::to_string(&Locker::new(league, read_key(seed)?, name))?)
 }
 
+/// The same `locker`, of a player with this kart and so many guests. If it hosts, bots fill its races up to `grid` karts.
+#[wasm_bindgen]
+pub fn locker_with(locker: &str, kart: &str, guests: u32, grid: u32) -> Result<String, JsError> {
+    let model = kart.parse().map_err(JsError::new)?;
+    let pick = Pick { model, guests: guests.min(MAX_GUESTS.into()) as u8 };
+    let grid = grid.min(MAX_SEATS as u32) as u8;
+    Ok(serde_json::to_string(&Locker { grid, pick, ..serde_json::from_str(locker)? })?)
+}
+
 pub fn read_key(hex: &str) -> Result<Bytes<32>, JsError> {
     hex.parse().or(Err(JsError::new("that is not a whole key: copy all of the link")))
 }
@@ -125,6 +141,8 @@ impl Locker {
             seconds: 0,
             expected: 0,
             fixed_delay: None,
+            grid: 0,
+            pick: Pick::default(),
             card,
             is_over: false,
             result,

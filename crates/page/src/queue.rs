@@ -8,6 +8,7 @@ use n0_future::future::now_or_never;
 use n0_future::task::{AbortOnDropHandle, spawn};
 use n0_future::time::{Instant, sleep};
 use serde::Deserialize;
+use skidline_kart::{Choice, Grid, Model};
 use skidline_league_client::{Client, Entry, Error, ICE, Party, Seeker, Signed, Step};
 use skidline_lobby::Card;
 use skidline_sync::{Life, PROTOCOL_VERSION, SecretKey};
@@ -27,17 +28,26 @@ pub struct Wishes {
     far: Option<String>,
     friends: Option<String>,
     token: Option<String>,
+    track: Option<String>,
 }
 
 impl Wishes {
-    pub fn entry(&self, name: String, gave_up: Option<String>) -> Result<Entry, JsError> {
+    pub fn entry(
+        &self,
+        (name, model): (String, Model),
+        gave_up: Option<String>,
+    ) -> Result<Entry, JsError> {
         let party = |text: &str| {
             let (code, size) = text.rsplit_once('=')?;
             Some(Party { code: code.into(), size: size.parse().ok()? })
         };
         let unread = || JsError::new("`friends` in the link must be like friends=our-secret=3");
+        let track = self.track.as_deref().map(str::parse).transpose();
+        let track =
+            track.or(Err(JsError::new("`track` in the link must be a number up to 65535")))?;
         Ok(Entry {
             name,
+            choice: Choice { model, track }.to_text(),
             life: random(),
             build: skidline_kart::BUILD.into(),
             protocol: PROTOCOL_VERSION,
@@ -116,7 +126,11 @@ async fn ask(
         is_in = true;
         let text = match seeker.step().await {
             Ok(Step::Called(signed, life)) => break (signed, life),
-            Ok(Step::Waiting) => WAITING.into(),
+            Ok(Step::Waiting) => match seeker.waiting() {
+                None => WAITING.into(),
+                Some(1) => format!("{WAITING} Nobody else is in the queue."),
+                Some(count) => format!("{WAITING} {count} players are in the queue."),
+            },
             Err(error) if !error.is("barred") => return Err(error),
             Ok(Step::HeldUp(error)) | Err(error) => format!("Waiting, since {}", in_words(&error)),
         };
@@ -124,7 +138,9 @@ async fn ask(
     };
     let call = client.open_call(&signed, &key.public())?;
     let (roster, called_off_at) = client.by_own_clock(&call)?;
-    let card = Card::of_roster(&roster, call.seconds, call.entrants.into_iter().map(|it| it.name));
+    let grid = Grid::of_choices(call.entrants.iter().map(|it| &*it.choice), call.seed());
+    let names = call.entrants.into_iter().map(|it| it.name);
+    let card = Card { grid, ..Card::of_roster(&roster, call.seconds, names) };
     let start_by = roster.start_by().ok_or(Error::NotTheLeague)?;
     Ok(Called { signed, card, life, deadline: (start_by, called_off_at) })
 }

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use n0_future::time::Instant;
 use serde::Serialize;
-use skidline_kart::{Bot, Rules, Skidline};
+use skidline_kart::{Bot, Controls, Rules, Skidline, Slot, finishing_order};
 use skidline_league_client::Client;
 use skidline_lobby::{Card, Company, HostGone, Link, Lot, Notice, Room, Unsaid, Visit};
 use skidline_sync::{
-    Ending, Frame, Life, Obstacle, Outcome, PROTOCOL_VERSION, RaceResult, Seat, SecretKey,
-    Statement, Time, USUAL_SEATS,
+    Ending, Frame, Life, MAX_GUESTS, Obstacle, Outcome, PROTOCOL_VERSION, RaceResult, Seat,
+    SecretKey, Statement, Time, USUAL_SEATS,
 };
 use skidline_watch::webrtc::{Booth, Follow, Venue};
 use skidline_webrtc::{Endpoint, Player, now, random};
@@ -86,7 +86,7 @@ pub struct Racer {
     doubt: Option<Doubt>,
     picture: Picture,
     scene: Scene,
-    is_pressed: bool,
+    controls: Controls,
     /// An earlier page began this race.
     is_back: bool,
     bot: Option<Bot>,
@@ -95,7 +95,7 @@ pub struct Racer {
     booth: Option<Booth>,
     replay: Vec<u8>,
     /// The last frame, the ranking and who was removed, until the screen has come to that frame.
-    end: Option<(Frame, Vec<Seat>, Vec<Seat>)>,
+    end: Option<(Frame, Vec<Slot>, Vec<Seat>)>,
     /// Why a guest has no answer, and since when.
     unanswered: Option<(HostGone, Time)>,
     /// That the host drew this race's track more than once.
@@ -154,7 +154,7 @@ impl Racer {
             doubt: None,
             picture: Picture::on(canvas)?,
             scene: Scene::new(Skidline::new(rules), Seat::new(0).expect("every race has a seat 0")),
-            is_pressed: false,
+            controls: Controls::default(),
             is_back: false,
             bot: has_bot.then(|| Bot::new(u64::from_le_bytes(random().0), BOT_PRESSES_PER_S)),
             is_traced,
@@ -232,8 +232,8 @@ impl Racer {
     pub fn frame(&mut self) -> Result<(), JsError> {
         if let Phase::Racing(player, live) = &mut self.phase {
             let was_over = self.locker.is_over;
-            let button = self.bot.as_mut().map_or(self.is_pressed, |bot| bot.button(now()));
-            live.refresh(player, button, &mut self.scene)?;
+            let controls = self.bot.as_mut().map_or(self.controls, |bot| bot.button(now()).into());
+            live.refresh(player, controls, &mut self.scene)?;
             // Its rival alone is no quorum to let it in, so no wait is of use.
             let is_doomed = self.is_back && player.roster().seats().len() == 2;
             if is_doomed && player.holdup().is_some_and(|it| !it.is_overdue()) {
@@ -254,7 +254,9 @@ impl Racer {
                 self.locker.has_left = player.has_left();
                 let statement = ending.result().and_then(|it| it.verify(player.roster()).ok());
                 self.end = statement.and_then(|it| match it.outcome {
-                    Outcome::Finished { frame, ranking, .. } => Some((frame, ranking, it.removed)),
+                    Outcome::Finished { frame, .. } => {
+                        Some((frame, finishing_order(&it), it.removed))
+                    }
                     Outcome::Void { .. } => None,
                 });
             }
@@ -318,9 +320,15 @@ impl Racer {
 
     /// The button has gone down or up, by a touch or a key.
     pub fn press(&mut self, is_down: bool, by_touch: bool) {
-        (self.is_pressed, self.has_touch) = (is_down, by_touch);
+        self.has_touch = by_touch;
+        self.press_for(0, is_down);
+    }
+
+    /// The same for the button of guest 1 or 2.
+    pub fn press_for(&mut self, guest: u8, is_down: bool) {
+        self.controls = self.controls.with(guest.min(MAX_GUESTS), is_down);
         if let (Phase::Racing(player, _), None) = (&mut self.phase, &self.bot) {
-            player.read_controls(is_down.into());
+            player.read_controls(self.controls);
         }
     }
 
@@ -359,7 +367,7 @@ impl Racer {
             (_, Some(client)) => {
                 let Locker { name, card, result, .. } = &self.locker;
                 let gave_up = card.as_ref().filter(|_| result.is_none()).map(|it| it.race.clone());
-                let entry = self.wishes.entry(label(name), gave_up)?;
+                let entry = self.wishes.entry((label(name), self.locker.pick.model), gave_up)?;
                 self.wait_in(Phase::Queue(Queue::join(client, &self.key, entry)));
                 self.endpoint = None;
             }
@@ -389,10 +397,11 @@ impl Racer {
         let mut scene = Scene::new(rerun.race.game.clone(), self.scene.seat);
         scene.race.clone_from(&rerun.states()[1]);
         rerun.race.changes.iter().for_each(|&(_, seat, change, why)| scene.rule(seat, change, why));
-        if let Statement { outcome: Outcome::Finished { ranking, .. }, removed, .. } =
+        if let it @ Statement { outcome: Outcome::Finished { .. }, removed, .. } =
             &rerun.race.statement
         {
-            (self.locker.notes, self.end) = (notes(&scene, ranking, removed, true), None);
+            (self.locker.notes, self.end) =
+                (notes(&scene, &finishing_order(it), removed, true), None);
         }
     }
 
@@ -673,11 +682,11 @@ impl Racer {
 }
 
 /// What goes beside each place of the ranking.
-fn notes(scene: &Scene, ranking: &[Seat], removed: &[Seat], has_times: bool) -> Vec<String> {
-    let note = |seat: &Seat| match removed.contains(seat) {
-        true if scene.left.contains(*seat) => "left".into(),
-        true => "removed".into(),
-        false => scene.time_of(*seat).filter(|_| has_times).unwrap_or_default(),
+fn notes(scene: &Scene, ranking: &[Slot], removed: &[Seat], has_times: bool) -> Vec<String> {
+    let note = |slot: &Slot| match removed.iter().find(|&&it| scene.karts_of(it).contains(*slot)) {
+        Some(&seat) if scene.left.contains(seat) => "left".into(),
+        Some(_) => "removed".into(),
+        None => scene.time_of(*slot).filter(|_| has_times).unwrap_or_default(),
     };
     ranking.iter().map(note).collect()
 }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use skidline_kart::{Rules, Skidline};
+use skidline_kart::Skidline;
 use skidline_lobby::Swap;
 use skidline_sync::{Recording, Roster, SecretKey};
 use skidline_watch::Rerun;
@@ -111,5 +111,5 @@ impl Reel {
 }
 
 pub fn rerun(file: &[u8]) -> Option<Rerun<Skidline>> {
-    Rerun::open(&[file], |rules| Rules::from_text(rules).map(Skidline::new)).ok()
+    Rerun::open(&[file], Skidline::from_text).ok()
 }

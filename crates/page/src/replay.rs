@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use serde_json::Deserializer;
-use skidline_kart::{Rules, Skidline};
+use skidline_kart::Skidline;
 use skidline_lobby::Card;
 use skidline_sync::{Frame, InvalidReplay, Outcome};
 use skidline_watch::{BadRecording, Rerun};
@@ -58,7 +58,7 @@ impl Files {
     }
 
     fn open(&self) -> Result<Rerun<Skidline>, BadRecording> {
-        Rerun::open(&self.files, |rules| Rules::from_text(rules).map(Skidline::new))
+        Rerun::open(&self.files, Skidline::from_text)
     }
 }
 
@@ -84,7 +84,7 @@ impl Projector {
         let mut scene =
             Scene { prompt: String::new(), ..Scene::new(rerun.race.game.clone(), star) };
         scene.names.0.iter_mut().zip(files.names).for_each(|(name, given)| *name = given);
-        scene.names = beside_result(&scene.names, &rerun.roster);
+        scene.set_names(beside_result(&scene.names, &rerun.roster));
         let verdict = Verdict::of_result(&rerun.result, &rerun.roster, &scene.names);
         Ok(Projector { rerun, scene, verdict, picture })
     }

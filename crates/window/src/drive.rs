@@ -4,6 +4,7 @@ use std::io;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use skidline_kart::Controls;
 use skidline_net::{Closing, Player};
 use skidline_sync::{Ending, FRAMES_PER_SECOND, Status};
 
@@ -11,10 +12,10 @@ use crate::{Live, Scene, Stage, Verdict, Watched};
 
 /// Whoever is at the controls: a person or a bot.
 pub trait Driver {
-    /// Whether the button is down.
-    fn button(&mut self) -> bool;
-    /// Each change of the button since the last call, if they can be too quick for a slow screen.
-    fn changes(&mut self) -> Vec<bool> {
+    /// Whose buttons are down.
+    fn controls(&mut self) -> Controls;
+    /// Each change of those since the last call, if they can be too quick for a slow screen.
+    fn changes(&mut self) -> Vec<Controls> {
         Vec::new()
     }
     /// Whether they want to leave the race.
@@ -65,11 +66,11 @@ pub fn drive(
             driver.close();
             return see_out(player, scene);
         }
-        driver.changes().into_iter().for_each(|is_down| player.read_controls(is_down.into()));
+        driver.changes().into_iter().for_each(|it| player.read_controls(it));
         if driver.finishes_unranked() {
             let _the_missing_are_back = player.finish_unranked();
         }
-        live.refresh(&mut player, driver.button(), scene)?;
+        live.refresh(&mut player, driver.controls(), scene)?;
         (scene.unsaved, scene.summary) = (player.unsaved().into(), player.summary());
         if player.view().status == Status::Lobby
             && scene.called_off_at.is_some_and(|it| it <= Instant::now())

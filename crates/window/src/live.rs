@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use skidline_kart::Controls;
 #[cfg(not(target_arch = "wasm32"))]
 use skidline_net::{Player, now};
 use skidline_sync::{Ending, Event, PerSeat, Seats, Status, Time};
@@ -23,15 +24,16 @@ pub struct Live {
 }
 
 impl Live {
-    /// Runs `player` for one refresh with the `button` as it is, and says in `scene` what to draw.
+    /// Runs `player` for one refresh with the `controls` as they are, and says in `scene` what to draw.
     pub fn refresh(
         &mut self,
         player: &mut Player<Watched>,
-        button: bool,
+        controls: Controls,
         scene: &mut Scene,
     ) -> io::Result<()> {
         let pulse = &mut self.pulse;
-        let view = player.refresh(button.into())?;
+        let view = player.refresh(controls)?;
+        scene.is_live = true;
         let status = view.status;
         pulse.take(status, view.is_new, now());
         scene.race.blend(view.previous, view.state, (view.fraction * 256.0) as u16);

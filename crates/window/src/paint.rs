@@ -9,6 +9,7 @@ mod kart;
 mod land;
 mod overlay;
 
+use skidline_kart::Slot;
 use skidline_sync::{MAX_SEATS, Seat, Seats};
 
 use crate::{Presence, Scene, Stage};
@@ -84,15 +85,46 @@ impl Painter {
 
 impl Painter {
     fn draw(&mut self, scene: &Scene, is_narrow: bool) {
+        self.marks.extend(scene.game.track(), &scene.race);
+        let has_curtain = matches!(scene.stage, Stage::Lobby(_) | Stage::Over(_));
+        let followed = scene.followed();
+        let (track, karts) = (scene.game.track(), scene.race.karts());
+        let behind = |own: Slot| Camera::behind(track, &karts[own.index()]);
+        if has_curtain || is_narrow || followed.len() == 1 {
+            self.view(scene, (scene.seat, behind(scene.seat)), (is_narrow, has_curtain));
+            if !has_curtain {
+                hud::draw(&mut self.canvas, scene, is_narrow);
+            }
+        } else {
+            // Each player on the couch gets the middle of a picture, side by side.
+            let panes = Vec::from_iter((0..followed.len()).map(|it| pane(it, followed.len())));
+            for (player, (own, columns)) in followed.iter().zip(&panes).enumerate() {
+                self.canvas.0.begin_pane(columns.clone());
+                let camera = behind(own).facing(track.pose(&karts[own.index()]).at);
+                self.view(scene, (own, camera), (false, false));
+                hud::draw_pane(&mut self.canvas, scene, (own, player), columns.len() as f32);
+                self.canvas.0.end_pane();
+            }
+            hud::draw_shared(&mut self.canvas, scene);
+        }
+        if !(is_narrow && matches!(scene.stage, Stage::Waiting(_))) {
+            overlay::draw(&mut self.canvas, scene);
+        }
+    }
+
+    /// The race from behind the kart in slot `own`.
+    fn view(
+        &mut self,
+        scene: &Scene,
+        (own, camera): (Slot, Camera),
+        (is_narrow, has_curtain): (bool, bool),
+    ) {
         let (canvas, track, karts) = (&mut self.canvas, scene.game.track(), scene.race.karts());
-        let camera = Camera::behind(track, &karts[scene.seat.index()]);
-        self.marks.extend(track, &scene.race);
         land::sky(canvas, &camera);
         land::ground(canvas, &camera, track, &self.marks);
 
         let seats = Seats::first(karts.len()).iter();
         let karts = seats.map(|seat| (track.pose(&karts[seat.index()]), Upright::Kart(seat)));
-        let has_curtain = matches!(scene.stage, Stage::Lobby(_) | Stage::Over(_));
         // The gantry's lettering would show through a title.
         let shown = |(_, prop): &(_, Prop)| !(has_curtain && matches!(prop, Prop::Gantry));
         let props =
@@ -110,15 +142,16 @@ impl Painter {
         if !has_curtain {
             for (stand, upright) in &uprights {
                 if let Upright::Kart(seat) = upright {
-                    kart::tag(canvas, stand, scene, *seat, if is_narrow { 26 } else { 16 });
+                    kart::tag(canvas, stand, scene, (*seat, own), if is_narrow { 26 } else { 16 });
                 }
             }
-            hud::draw(canvas, scene, is_narrow);
-        }
-        if !(is_narrow && matches!(scene.stage, Stage::Waiting(_))) {
-            overlay::draw(canvas, scene);
         }
     }
+}
+
+/// The columns of the screen that are one of so many players'.
+fn pane(player: usize, players: usize) -> std::ops::Range<usize> {
+    WIDTH * player / players..WIDTH * (player + 1) / players
 }
 
 /// The word beside a seat whose inputs don't count.

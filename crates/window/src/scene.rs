@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use skidline_kart::{Race, Skidline};
+use skidline_kart::{Race, Skidline, Slot, finishing_order, name_the_rest};
 use skidline_sync::LineStats;
 use skidline_sync::{
     Change, Ending, FRAMES_PER_SECOND, Frame, Game, Holdup, Obstacle, Outcome, PerSeat, RaceResult,
-    Roster, Seat, Seats, Summary, Why,
+    Roster, Seat, Seats, Statement, Summary, Why,
 };
 
 /// One picture's worth of a race.
@@ -16,11 +16,11 @@ pub struct Scene {
     pub game: Skidline,
     /// Where the karts are.
     pub race: Race,
-    /// The seat that the camera follows.
-    pub seat: Seat,
-    /// What to call each seat.
+    /// The kart that the camera follows. In a live race it is this seat's own.
+    pub seat: Slot,
+    /// What to call each kart.
     pub names: PerSeat<String>,
-    /// Whose inputs count.
+    /// Whose inputs count, by slot.
     pub presence: PerSeat<Presence>,
     /// Those who are out because they left.
     pub left: Seats,
@@ -43,6 +43,8 @@ pub struct Scene {
     pub called_off_at: Option<std::time::Instant>,
     /// Whether the button is a touch screen, and not the space bar.
     pub has_touch: bool,
+    /// Whether this is the screen of those who drive.
+    pub is_live: bool,
 }
 
 /// Whether a seat's inputs count.
@@ -92,8 +94,8 @@ pub enum Stage {
 /// How a race ended, in words.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Verdict {
-    /// Winner first. Empty unless the race was finished and the result verifies.
-    pub ranking: Vec<Seat>,
+    /// Every kart, winner first. Empty unless the race was finished and the result verifies.
+    pub ranking: Vec<Slot>,
     /// What happened, and how far it is proved.
     pub summary: String,
     /// Whether there is a result, and it verifies against the roster.
@@ -103,11 +105,13 @@ pub struct Verdict {
 impl Scene {
     /// The starting grid, seen from behind `seat`. Seats are named by their numbers.
     pub fn new(mut game: Skidline, seat: Seat) -> Scene {
+        let mut names = PerSeat::from_fn(|seat| format!("Seat {seat}"));
+        name_the_rest(&mut names, game.racers());
         Scene {
             race: game.start(),
             game,
             seat,
-            names: PerSeat::from_fn(|seat| format!("Seat {seat}")),
+            names,
             presence: PerSeat::default(),
             left: Seats::NONE,
             lagged: PerSeat::default(),
@@ -120,7 +124,25 @@ impl Scene {
             prompt: "ESC  quit".into(),
             called_off_at: None,
             has_touch: false,
+            is_live: false,
         }
+    }
+
+    /// Takes the `names` of the seats. Those of the guests and the bots follow.
+    pub fn set_names(&mut self, names: PerSeat<String>) {
+        self.names = names;
+        name_the_rest(&mut self.names, self.game.racers());
+    }
+
+    /// The karts that `seat` drives: its own, and then its guests'.
+    pub fn karts_of(&self, seat: Seat) -> Seats {
+        let racers = self.game.racers();
+        Seats::first(racers.len()).filter(|slot| racers[slot.index()].seat() == Some(seat))
+    }
+
+    /// The karts that each get a part of the screen. A spectator has only the one that it follows.
+    pub(crate) fn followed(&self) -> Seats {
+        if self.is_live { self.karts_of(self.seat) } else { self.seat.into() }
     }
 
     /// Takes note that the inputs of `seats` came late.
@@ -137,7 +159,7 @@ impl Scene {
     ///
     /// When most of the others seem late at once, it is more likely this player's own.
     pub fn at_fault(&self, awaited: Seats) -> Seats {
-        let racing = Seats::first(self.race.karts().len());
+        let racing: Seats = self.game.racers().iter().filter_map(|it| it.as_seat()).collect();
         let others = racing.without(self.seat).filter(|it| self.presence[it] == Presence::Racing);
         let most = 2 * (awaited & others).len() > others.len().max(2);
         if most { self.seat.into() } else { awaited }
@@ -168,7 +190,7 @@ impl Scene {
             (Change::Readmit, _) => (Presence::Racing, "came back"),
             (Change::Remove, why) => (Presence::Out, removal(why)),
         };
-        self.presence[seat] = presence;
+        self.karts_of(seat).iter().for_each(|slot| self.presence[slot] = presence);
         if (change, why) == (Change::Remove, Why::Left) {
             self.left = self.left | seat.into();
         }
@@ -230,11 +252,11 @@ impl Verdict {
     pub fn of_result(result: &RaceResult, roster: &Roster, names: &PerSeat<String>) -> Verdict {
         let (signers, seats) = (result.signers().len(), roster.seats().len());
         let proof = format!("verified, signed by {signers} of {seats}");
-        let (ranking, summary) = match result.verify(roster).map(|statement| statement.outcome) {
-            Ok(Outcome::Finished { ranking, .. }) => (ranking, format!("Result {proof}")),
-            Ok(Outcome::Void { cheater }) => {
+        let (ranking, summary) = match result.verify(roster) {
+            Ok(Statement { outcome: Outcome::Void { cheater }, .. }) => {
                 (Vec::new(), format!("Race void: {} cheated ({proof})", names[cheater]))
             }
+            Ok(statement) => (finishing_order(&statement), format!("Result {proof}")),
             Err(problem) => return Verdict::unproved(format!("Invalid result: {problem}")),
         };
         Verdict { ranking, summary, verified: true }

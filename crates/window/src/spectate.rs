@@ -27,7 +27,7 @@ impl Scene {
 impl<C: Carrier> Stand<C> {
     /// As [`Spectator::new`]. The link's notes may give a `name` for each seat.
     pub fn new(link: &Link, carrier: C, options: &Options, secret: [u8; 32], now: Time) -> Self {
-        let make = |rules: &str| Some(Watched::new(Skidline::new(Rules::from_text(rules)?)));
+        let make = |rules: &str| Skidline::from_text(rules).map(Watched::new);
         let spectator = Spectator::new(link, Box::new(make), carrier, options, secret, now);
         let rules =
             Rules { seats: USUAL_SEATS, seconds: 50, state_bytes: 0, stick_bits: 0, seed: 0 };
@@ -44,10 +44,13 @@ impl<C: Carrier> Stand<C> {
         spectator.tick(now);
         if let Some(game) = spectator.game_mut() {
             let its = game.rules();
-            if let Some(made) = Rules::from_text(&its).filter(|_| rules.as_ref() != Some(&its)) {
+            if let Some(made) =
+                (rules.as_ref() != Some(&its)).then(|| Skidline::from_text(&its)).flatten()
+            {
                 let (names, prompt) = (scene.names.clone(), scene.prompt.clone());
                 let first = Seat::new(0).unwrap_or(scene.seat);
-                *scene = Scene { names, prompt, ..Scene::new(Skidline::new(made), first) };
+                *scene = Scene { prompt, ..Scene::new(made, first) };
+                scene.set_names(names);
                 *rules = Some(its);
             }
         }
@@ -65,7 +68,7 @@ impl<C: Carrier> Stand<C> {
         scene.stage = match (spectator.status(), spectator.result().zip(spectator.roster())) {
             _ if matches!(scene.stage, Stage::Over(_)) => return,
             (_, Some((result, roster))) => {
-                scene.names = names::beside_result(&scene.names, roster);
+                scene.set_names(names::beside_result(&scene.names, roster));
                 Stage::Over(Verdict::of_result(result, roster, &scene.names))
             }
             (Status::Searching, _) => Stage::Waiting("Looking for a feed".into()),

@@ -28,6 +28,10 @@ impl Game for Watched {
         self.game.build()
     }
 
+    fn buttons(&self) -> u64 {
+        self.game.buttons()
+    }
+
     fn start(&mut self) -> Race {
         self.game.start()
     }

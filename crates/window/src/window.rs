@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use minifb::{InputCallback, ScaleMode, WindowOptions};
+use skidline_kart::Controls;
 use skidline_net::{Closing, Player};
 
 use crate::drive::Metronome;
@@ -13,6 +14,8 @@ use crate::{Driver, Scene, Stage, Verdict, Watched, drive};
 
 /// In bytes. In a race nobody reads them.
 const MOST_TYPED: usize = 1024;
+/// The buttons of guests 1 and 2.
+const GUEST_KEYS: [minifb::Key; 2] = [minifb::Key::Up, minifb::Key::Q];
 
 /// What a player can ask for, besides pressing the button.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +44,8 @@ struct Keyboard {
     /// These two went down since someone last looked.
     space_hit: AtomicBool,
     enter_hit: AtomicBool,
-    space_changes: Mutex<Vec<bool>>,
+    guests_down: [AtomicBool; 2],
+    changes: Mutex<Vec<Controls>>,
     quit: Arc<AtomicBool>,
     typed: Mutex<String>,
 }
@@ -51,11 +55,23 @@ impl Keyboard {
         self.typed.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn controls(&self) -> Controls {
+        let guests = (1..).zip(&self.guests_down);
+        guests.fold(self.space_down.load(Relaxed).into(), |all, (guest, it)| {
+            all.with(guest, it.load(Relaxed))
+        })
+    }
+
+    fn note(&self, change: Controls) {
+        self.changes.lock().unwrap_or_else(PoisonError::into_inner).push(change);
+    }
+
     /// A key that is let go after the focus has gone tells only the other window.
     fn handle_focus(&self, has_focus: bool) {
         if self.has_focus.swap(has_focus, Relaxed) && !has_focus {
             self.space_down.store(false, Relaxed);
             self.enter_down.store(false, Relaxed);
+            self.guests_down.iter().for_each(|it| it.store(false, Relaxed));
         }
     }
 }
@@ -71,8 +87,11 @@ impl InputCallback for Listener {
 
     fn set_key_state(&mut self, key: minifb::Key, down: bool) {
         let keys = &self.0;
-        if let (minifb::Key::Space, Ok(mut changes)) = (key, keys.space_changes.lock()) {
-            changes.push(down);
+        if let Some(guest) = GUEST_KEYS.iter().position(|&it| it == key) {
+            keys.guests_down[guest].store(down, Relaxed);
+            keys.note(keys.controls());
+        } else if key == minifb::Key::Space {
+            keys.note(keys.controls().with(0, down));
         }
         let hit = match key {
             // A held key repeats, and that is no new press.
@@ -197,14 +216,14 @@ struct Person<'a> {
 }
 
 impl Driver for Person<'_> {
-    fn button(&mut self) -> bool {
+    fn controls(&mut self) -> Controls {
         let keys = &self.window.keys;
         keys.space_hit.store(false, Relaxed);
-        keys.space_down.load(Relaxed)
+        keys.controls()
     }
 
-    fn changes(&mut self) -> Vec<bool> {
-        self.window.keys.space_changes.lock().map(|mut it| it.split_off(0)).unwrap_or_default()
+    fn changes(&mut self) -> Vec<Controls> {
+        self.window.keys.changes.lock().map(|mut it| it.split_off(0)).unwrap_or_default()
     }
 
     fn quits(&mut self) -> bool {

@@ -25,6 +25,7 @@ namespace Skidline
         [UnmanagedFunctionPointer(C)] delegate byte RankingCall(IntPtr user, void* state, void* seats);
         [UnmanagedFunctionPointer(C)] delegate void StandingsCall(IntPtr user, void* state, void* seats);
         [UnmanagedFunctionPointer(C)] delegate UIntPtr DetailsCall(IntPtr user, void* state, void* tied, void* teams, void* payload);
+        [UnmanagedFunctionPointer(C)] delegate UIntPtr OrderCall(IntPtr user, void* state, void* racers);
         [UnmanagedFunctionPointer(C)] delegate UIntPtr ListCall(IntPtr user, void* state, void* items, UIntPtr room);
         [UnmanagedFunctionPointer(C)] delegate int FinishedCall(IntPtr user, void* state, byte seat);
         [UnmanagedFunctionPointer(C)] delegate void NoticeCall(IntPtr user, RaceEvent* news);
@@ -44,6 +45,7 @@ namespace Skidline
             Notice = Pointer<NoticeCall>(Notice),
             Standings = Pointer<StandingsCall>(Standings),
             Details = Pointer<DetailsCall>(Details),
+            Order = Pointer<OrderCall>(Order),
             Describe = Pointer<ListCall>(Describe),
             Effects = Pointer<ListCall>(Effects),
             Release = IntPtr.Zero,
@@ -233,6 +235,16 @@ namespace Skidline
             try { return (UIntPtr)(uint)it.game.Details(it.State(state), it.Each<bool>(tied), it.Each<byte>(teams), room); }
             catch (Exception error) { it.Spoil(error); }
             // No payload is this long, so nothing is signed.
+            return (UIntPtr)uint.MaxValue;
+        }
+
+        [MonoPInvokeCallback(typeof(OrderCall))]
+        static UIntPtr Order(IntPtr user, void* state, void* racers)
+        {
+            var it = Of(user);
+            try { return (UIntPtr)(uint)it.game.Order(it.State(state), new Span<byte>(racers, Race.MaxRacers)); }
+            catch (Exception error) { it.Spoil(error); }
+            // No order is this long, so nothing is signed.
             return (UIntPtr)uint.MaxValue;
         }
 

@@ -46,6 +46,13 @@ namespace Skidline
         /// </summary>
         public virtual int Details(ReadOnlySpan<byte> state, Span<bool> tied, Span<byte> teams, Span<byte> payload) => 0;
 
+        /// <summary>
+        /// Gives guests and bots a place. It is asked of the starting state, which must have them all, and then once the race is over.
+        /// It writes every racer, winner first, and returns how many.
+        /// Each is a seat, a Race.Guest or a Race.Bot, and the seats must be in the order that Rank gives.
+        /// </summary>
+        public virtual int Order(ReadOnlySpan<byte> state, Span<byte> racers) => 0;
+
         /// <summary>The frame in which a seat crossed the line. It keeps its place if it drops out later.</summary>
         public virtual int FinishedAt(ReadOnlySpan<byte> state, int seat) => Race.NoFrame;
 

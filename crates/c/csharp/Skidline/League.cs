@@ -16,7 +16,7 @@ namespace Skidline
     /// <summary>A request for a race, as SkidlineEntry in skidline.h. All of it is optional.</summary>
     public sealed class Entry
     {
-        public string Name, Mode, Region, Token, FriendsCode;
+        public string Name, Mode, Region, Token, FriendsCode, Choice;
         public byte Friends;
         public bool GoesFar;
     }
@@ -56,7 +56,7 @@ namespace Skidline
         /// <summary>Queues for one race, through any outage. It does nothing in the queue, or with a call that has yet to be polled.</summary>
         public void Queue(Entry entry)
         {
-            using (var texts = new Native.Texts(new[] { entry.Name, entry.Region, entry.Token, entry.FriendsCode, entry.Mode }))
+            using (var texts = new Native.Texts(new[] { entry.Name, entry.Region, entry.Token, entry.FriendsCode, entry.Mode, entry.Choice }))
             {
                 var native = new Native.Entry
                 {
@@ -65,6 +65,7 @@ namespace Skidline
                     Token = texts.Items[2],
                     FriendsCode = texts.Items[3],
                     Mode = texts.Items[4],
+                    Choice = texts.Items[5],
                     Friends = entry.Friends,
                     GoesFar = Native.Flag(entry.GoesFar),
                 };

@@ -4,13 +4,14 @@
 
 namespace Skidline
 {
-    public enum BulletinKind { None, Ready, Waiting, HeldUp, Called, CalledOff, LeftQueue, Counted, Saved, Note, Warning, Failed, Closed }
+    public enum BulletinKind { None, Ready, Waiting, HeldUp, Called, CalledOff, LeftQueue, Counted, Saved, Note, Warning, Failed, Closed, QueueLength }
 
     unsafe public struct Bulletin
     {
         public BulletinKind Kind;
         fixed byte race[65];
         fixed byte text[512];
+        public uint Waiting;
 
         public string Race { get { fixed (byte* it = race) return Native.Text(it); } }
 
@@ -27,12 +28,15 @@ namespace Skidline
         public byte Seat;
         byte isRejoin;
         public Config Config;
+        fixed byte seed[32];
 
         public string Race { get { fixed (byte* it = race) return Native.Text(it); } }
 
         public string Mode { get { fixed (byte* it = mode) return Native.Text(it); } }
 
         public string Season { get { fixed (byte* it = season) return Native.Text(it); } }
+
+        public byte[] Seed { get { fixed (byte* it = seed) return Native.Bytes(it, 32); } }
 
         public bool IsRejoin => isRejoin != 0;
     }
@@ -41,9 +45,12 @@ namespace Skidline
     {
         fixed byte key[65];
         fixed byte name[65];
+        fixed byte choice[65];
 
         public string Key { get { fixed (byte* it = key) return Native.Text(it); } }
 
         public string Name { get { fixed (byte* it = name) return Native.Text(it); } }
+
+        public string Choice { get { fixed (byte* it = choice) return Native.Text(it); } }
     }
 }

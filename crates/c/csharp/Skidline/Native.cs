@@ -38,6 +38,7 @@ namespace Skidline
             public IntPtr Discard;
             public IntPtr Save;
             public IntPtr Load;
+            public IntPtr Order;
         }
 
         public struct Transport
@@ -98,6 +99,7 @@ namespace Skidline
             public byte* FriendsCode;
             public byte Friends;
             public byte GoesFar;
+            public byte* Choice;
         }
 
         public struct SpectatorOptions
@@ -260,6 +262,8 @@ namespace Skidline
         public static extern Code skidline_party_seats(ulong party, void* items, UIntPtr room, out UIntPtr count);
         [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_cup_v3")]
         public static extern Code skidline_party_cup(ulong party, void* items, UIntPtr room, out UIntPtr count);
+        [DllImport(Library, CallingConvention = C, EntryPoint = "skidline_party_table_v3")]
+        public static extern Code skidline_party_table(ulong party, void* items, UIntPtr room, out UIntPtr count);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_party_send(ulong party, byte place, byte[] bytes, UIntPtr size);
         [DllImport(Library, CallingConvention = C)]

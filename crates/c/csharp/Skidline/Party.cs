@@ -142,11 +142,18 @@ namespace Skidline
         /// <summary>Verifies the result that the race's peer has once it is Finished or Void, and counts it in the cup. One that was removed has none.</summary>
         public void Score(Peer peer) => Native.Check(Native.skidline_party_score(handle, peer.Handle));
 
-        /// <summary>Everyone who has a place in the cup, the leader first.</summary>
+        /// <summary>Every member who has a place in the cup, the leader first.</summary>
         public Score[] Cup()
         {
             var all = new Score[16 * Skidline.Race.MaxSeats];
             fixed (Score* room = all) return Filled(all, room, Native.skidline_party_cup);
+        }
+
+        /// <summary>The same, with any guests and bots among them.</summary>
+        public Score[] Table()
+        {
+            var all = new Score[16 * Skidline.Race.MaxRacers];
+            fixed (Score* room = all) return Filled(all, room, Native.skidline_party_table);
         }
 
         /// <summary>

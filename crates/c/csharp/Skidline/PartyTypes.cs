@@ -85,6 +85,8 @@ namespace Skidline
         fixed byte key[65];
         public uint Points;
         fixed byte places[16];
+        public byte Guest;
+        public byte Bot;
 
         public string Key { get { fixed (byte* it = key) return Native.Text(it); } }
 

@@ -6,7 +6,13 @@ namespace Skidline
     public static unsafe class Race
     {
         public const int MaxSeats = 12, MaxDatagram = 1200, MaxPayload = 256, NoFrame = -1, NoTeam = 255;
-        public const int MaxChoice = 512, MaxMessage = 2048, NoPlace = 255;
+        public const int MaxChoice = 512, MaxMessage = 2048, NoPlace = 255, MaxRacers = 48;
+
+        /// <summary>A racer is a seat's number, or this for its guest 1 or 2.</summary>
+        public static byte Guest(int seat, int number) => checked((byte)(seat + 20 * number));
+
+        /// <summary>Or this, for a bot from 0 to 47.</summary>
+        public static byte Bot(int number) => checked((byte)(100 + number));
 
         /// <summary>Draws a secret key into a new file, and gives its public key as a roster has it.</summary>
         public static string CreateKey(string keyPath)

@@ -135,6 +135,9 @@ namespace Skidline
         public ushort PayloadSize;
         [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxPayload)] byte[] payload;
         [MarshalAs(UnmanagedType.ByValArray, SizeConst = 32)] public byte[] Id;
+        public byte Racers;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxRacers)] public byte[] Order;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxRacers)] public byte[] OrderPlaces;
 
         public bool WasRemoved(int seat) => removed[seat] != 0;
 

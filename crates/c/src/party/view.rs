@@ -2,7 +2,7 @@
 
 use std::ffi::c_char;
 
-use skidline_party::{self as party, Error};
+use skidline_party::{self as party, Contender, Error};
 use skidline_sync as sync;
 
 use super::{Membership, NO_PLACE, PARTIES, Party};
@@ -130,6 +130,10 @@ pub struct Score {
     pub points: u32,
     /// Its place in each race so far, from 1, or 0.
     pub places: [u8; 16],
+    /// 1 or 2 for a guest of the member with that key, and otherwise 0.
+    pub guest: u8,
+    /// The number of a bot, whose key is empty, and otherwise SKIDLINE_NO_PLACE.
+    pub bot: u8,
 }
 
 impl From<party::Phase> for Phase {
@@ -297,7 +301,7 @@ pub unsafe extern "C" fn skidline_party_seats(
     unsafe { ask(party, count, copy) }
 }
 
-/// Gives everyone who has a place in the cup, the leader first. The last three arguments are as for the members.
+/// Gives every member who has a place in the cup, the leader first. The last three arguments are as for the members.
 #[unsafe(export_name = "skidline_party_cup_v3")]
 pub unsafe extern "C" fn skidline_party_cup(
     party: Party,
@@ -305,12 +309,37 @@ pub unsafe extern "C" fn skidline_party_cup(
     room: usize,
     count: *mut usize,
 ) -> Code {
-    let score = |it: party::Score| Score {
-        key: PublicKey { hex: c_string(it.key) },
-        points: it.points,
-        places: padded(it.places.into_iter().map(Option::unwrap_or_default), 0),
+    let copy = |it: &mut Membership| {
+        let mut table = it.party.cup().table;
+        table.retain(|it| matches!(it.contender, Contender::Player(_)));
+        unsafe { copy_all(table.into_iter().map(Score::from), scores, room) }
     };
+    unsafe { ask(party, count, copy) }
+}
+
+/// The same, with any guests and bots among them.
+#[unsafe(export_name = "skidline_party_table_v3")]
+pub unsafe extern "C" fn skidline_party_table(
+    party: Party,
+    scores: *mut Score,
+    room: usize,
+    count: *mut usize,
+) -> Code {
     unsafe {
-        ask(party, count, |it| copy_all(it.party.cup().scores.into_iter().map(score), scores, room))
+        ask(party, count, |it| {
+            copy_all(it.party.cup().table.into_iter().map(Score::from), scores, room)
+        })
+    }
+}
+
+impl From<party::Standing> for Score {
+    fn from(it: party::Standing) -> Score {
+        let (hex, guest, bot) = match it.contender {
+            Contender::Player(key) => (c_string(key), 0, NO_PLACE),
+            Contender::Guest(key, number) => (c_string(key), number, NO_PLACE),
+            Contender::Bot(number) => (c_string(""), 0, number),
+        };
+        let places = padded(it.places.into_iter().map(Option::unwrap_or_default), 0);
+        Score { key: PublicKey { hex }, points: it.points, places, guest, bot }
     }
 }

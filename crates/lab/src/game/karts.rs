@@ -1,6 +1,6 @@
 //! The game of every race that names no other.
 
-use skidline_kart::{Controls, Race, Rules, Skidline};
+use skidline_kart::{Controls, Race, Skidline};
 use skidline_sync::Seat;
 
 use super::{Bot, Playable, Spoilage};
@@ -12,7 +12,7 @@ impl Playable for Skidline {
     }
 
     fn from_rules(rules: &str) -> Option<Skidline> {
-        Rules::from_text(rules).map(Skidline::new)
+        Skidline::from_text(rules)
     }
 
     fn bot(plan: &Plan, seat: Seat) -> Bot<Skidline> {

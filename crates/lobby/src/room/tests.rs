@@ -374,4 +374,5 @@ fn a_name_that_only_looks_like_anothers_is_told_apart() {
     assert_eq!(card.names().0[0], "Ann (0)", "known issue D324");
 }
 
+mod couches;
 mod drawing;

@@ -29,6 +29,7 @@ fn lost(seats: &[(Option<&str>, u64)]) -> tempfile::TempDir {
         introducer: None,
         players: Vec::new(),
         start: None,
+        grid: Default::default(),
     };
     for (&(name, second), folder) in seats.iter().zip(numbered(race.path(), "guest")) {
         fs::create_dir_all(folder.join("heat-1")).unwrap();
@@ -137,8 +138,16 @@ fn a_launch_beside_a_frozen_process_has_its_folder_once_that_has_ended() {
     };
     let players = [first.key.clone(), fresh_key()].map(player).into();
     let (race_id, build) = ("frozen".into(), Default::default());
-    let card =
-        Card { race: race_id, heat: 1, seconds: 1, build, introducer: None, players, start: None };
+    let card = Card {
+        race: race_id,
+        heat: 1,
+        seconds: 1,
+        build,
+        introducer: None,
+        players,
+        start: None,
+        grid: Default::default(),
+    };
     let roster = first.keep(card).unwrap().card.roster().unwrap();
     let seat = roster.seat_of(&first.key.public()).unwrap();
     let _frozen = SeatLock::take(&roster, seat, skidline_net::fresh_life()).unwrap();

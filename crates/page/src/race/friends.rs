@@ -135,7 +135,7 @@ impl Racer {
 
     fn visit(&mut self, link: &Link, lot: &Lot) -> Result<Box<Visit>, JsError> {
         let after = self.locker.card.as_ref().map_or(0, |it| it.heat);
-        let me = Applicant::new(link.secret, self.me(), after, lot);
+        let me = Applicant::new(link.secret, self.me(), after, lot).bringing(self.locker.pick);
         Ok(Box::new(Visit::new(&self.endpoint()?, link, me)))
     }
 
@@ -172,7 +172,12 @@ impl Racer {
             Some(room) => room.reopen(me, &lot),
             None if is_host => {
                 let introducer = Some(link.introducer.clone());
-                self.room = Some(Room::new(link.secret, me, &lot, expected, seconds, introducer))
+                let room = Room::new(link.secret, me, &lot, expected, seconds, introducer);
+                let room = self.room.insert(room);
+                room.pick = self.locker.pick;
+                if self.locker.grid > 0 {
+                    room.fill_grid(self.locker.grid);
+                }
             }
             None => visit = Some(self.visit(link, &lot)?),
         }

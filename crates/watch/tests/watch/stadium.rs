@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use skidline_kart::{Controls, Race, Rules, Skidline};
+use skidline_kart::{Controls, Race, Skidline};
 use skidline_lab::plan::Plan;
 use skidline_lab::racer::Racer;
 use skidline_lab::record::Record;
@@ -141,7 +141,7 @@ impl<'a> Stadium<'a> {
     pub fn admit(&mut self, from: Time, feeds: impl IntoIterator<Item = u16>, options: &Options) {
         let link = Link::new(&self.plan.roster, feeds.into_iter().map(address).collect());
         let make = |rules: &str| {
-            let game = Skidline::new(Rules::from_text(rules)?);
+            let game = Skidline::from_text(rules)?;
             Some(Seen { game, states: BTreeMap::new(), events: Vec::new() })
         };
         let (port, secret) = (STANDS + self.fans.len() as u16, [self.fans.len() as u8; 32]);

@@ -37,7 +37,7 @@ impl Board {
         };
         Board {
             place: ordinal(scene.race.place(scene.seat).unwrap_or(1)),
-            lap: hud::lap(scene).0,
+            lap: hud::lap(scene, scene.seat).0,
             standings: scene.race.standings().into_iter().map(standing).collect(),
             message: match &scene.stage {
                 Stage::Waiting(reason) => format!("{reason}…"),

@@ -41,6 +41,12 @@ impl Camera {
         Camera { at, ahead: (east / length, north / length), focal: 590.0 - 150.0 * rush }
     }
 
+    /// Moved sideways until that `point` is nearly in the middle, for a picture of which only the middle is shown.
+    pub fn facing(self, point: Point) -> Camera {
+        let by = self.offset(point).0 * 0.75;
+        Camera { at: (self.at.0 + self.ahead.1 * by, self.at.1 - self.ahead.0 * by), ..self }
+    }
+
     /// The way it faces, in radians left of east.
     pub fn bearing(&self) -> f32 {
         self.ahead.1.atan2(self.ahead.0)

@@ -1,6 +1,6 @@
 //! What is round the edge of the screen during a race.
 
-use skidline_kart::{Kart, Point, Track};
+use skidline_kart::{Kart, Point, Slot, Track};
 use skidline_sync::{FRAMES_PER_SECOND, Quality, Seat};
 
 use super::camera::metres;
@@ -12,12 +12,14 @@ use crate::{Readout, Scene};
 const MIDDLE: f32 = WIDTH as f32 / 2.0;
 const RIGHT: f32 = WIDTH as f32 - 18.0;
 const BOTTOM: f32 = HEIGHT as f32 - 16.0;
+/// Those of a seat's player and its guests.
+const KEYS: [&str; 3] = [" SPACE", " UP", " Q"];
 const NEWS_FRAMES: i32 = 4 * FRAMES_PER_SECOND;
 
 /// A narrow picture has only the coach, and that larger.
 pub fn draw(canvas: &mut Canvas, scene: &Scene, is_narrow: bool) {
     if is_narrow {
-        return scene.readout.iter().for_each(|_| coach(canvas, scene, 1.7));
+        return scene.readout.iter().for_each(|_| coach(canvas, scene, (scene.seat, 0), 1.7));
     }
     standings(canvas, scene);
     progress(canvas, scene);
@@ -25,14 +27,32 @@ pub fn draw(canvas: &mut Canvas, scene: &Scene, is_narrow: bool) {
     news(canvas, scene);
     if let Some(readout) = &scene.readout {
         network(canvas, readout, scene.seat);
-        coach(canvas, scene, 1.0);
+        coach(canvas, scene, (scene.seat, 0), 1.0);
     }
+}
+
+/// What one of several players has in its own part of the screen, which is the middle of a picture and so wide.
+pub fn draw_pane(canvas: &mut Canvas, scene: &Scene, (own, player): (Slot, usize), width: f32) {
+    let (place, right) = (scene.race.place(own).unwrap_or(1), MIDDLE + width / 2.0);
+    let colour = if place == 1 { GOLD } else { WHITE };
+    canvas.text((right - 18.0, 56.0), &ordinal(place), Type::right(56, colour));
+    canvas.text((right - 18.0, 80.0), &lap(scene, own).0, Type::right(16, WHITE));
+    if player > 0 {
+        canvas.rectangle((right - width, 0.0), (4.0, HEIGHT as f32), INK);
+    }
+    coach(canvas, scene, (own, player), 1.0);
+}
+
+/// What is drawn across all their parts.
+pub fn draw_shared(canvas: &mut Canvas, scene: &Scene) {
+    standings(canvas, scene);
+    news(canvas, scene);
 }
 
 fn standings(canvas: &mut Canvas, scene: &Scene) {
     for (index, seat) in scene.race.standings().into_iter().enumerate() {
         let y = 16.0 + index as f32 * 25.0;
-        let own = seat == scene.seat;
+        let own = scene.followed().contains(seat);
         canvas.plate((18.0, y), (24.0, 22.0), livery(seat));
         canvas.plate((44.0, y), (150.0, 22.0), INK.faded(if own { 0.95 } else { 0.55 }));
         canvas.text((29.0, y + 17.0), &(index + 1).to_string(), Type::centred(17, WHITE));
@@ -60,8 +80,8 @@ pub fn note(scene: &Scene, seat: Seat) -> Option<(String, Colour)> {
 }
 
 /// With the time, and in gold if it is the last.
-pub fn lap(scene: &Scene) -> (String, Colour) {
-    let (lap, laps) = (scene.game.lap(&scene.race.karts()[scene.seat.index()]), scene.game.laps());
+pub fn lap(scene: &Scene, own: Slot) -> (String, Colour) {
+    let (lap, laps) = (scene.game.lap(&scene.race.karts()[own.index()]), scene.game.laps());
     let seconds = scene.race.frame().0.max(0) / FRAMES_PER_SECOND;
     let text = format!("LAP {lap}/{laps}   {}:{:02}", seconds / 60, seconds % 60);
     (text, if lap == laps { GOLD } else { WHITE })
@@ -80,7 +100,7 @@ fn progress(canvas: &mut Canvas, scene: &Scene) {
         &ordinal(place),
         Type::right(84, if place == 1 { GOLD } else { WHITE }),
     );
-    let (text, colour) = lap(scene);
+    let (text, colour) = lap(scene, scene.seat);
     canvas.plate((RIGHT - 152.0, 88.0), (150.0, 26.0), INK.faded(0.55));
     canvas.text((RIGHT - 77.0, 107.0), &text, Type::centred(19, colour));
 }
@@ -143,8 +163,8 @@ fn network(canvas: &mut Canvas, readout: &Readout, seat: Seat) {
 }
 
 /// What the button would do right now, over a meter of the skid's charge or the slipstream.
-fn coach(canvas: &mut Canvas, scene: &Scene, zoom: f32) {
-    let kart = &scene.race.karts()[scene.seat.index()];
+fn coach(canvas: &mut Canvas, scene: &Scene, (own, player): (Slot, usize), zoom: f32) {
+    let kart = &scene.race.karts()[own.index()];
     let charge = f32::from(kart.charge) / f32::from(Kart::FULL_CHARGE);
     let draft = f32::from(kart.draft) / f32::from(Kart::FULL_DRAFT);
     let (text, colour, level) = if kart.finished.is_some() {
@@ -162,7 +182,8 @@ fn coach(canvas: &mut Canvas, scene: &Scene, zoom: f32) {
     } else {
         ("TAP SPACE to change lane", WHITE, draft)
     };
-    let text = &text.replace(" SPACE", if scene.has_touch { "" } else { " SPACE" });
+    let text =
+        &text.replace(" SPACE", if scene.has_touch && player == 0 { "" } else { KEYS[player] });
     let at = |left: f32, up: f32| (MIDDLE - left * zoom, BOTTOM - up * zoom);
     canvas.plate(at(140.0, 44.0), (280.0 * zoom, 44.0 * zoom), INK.faded(0.7));
     canvas.text(at(0.0, 22.0), text, Type::centred((20.0 * zoom) as u16, colour));

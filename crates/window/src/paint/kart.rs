@@ -2,7 +2,7 @@
 
 use std::f32::consts::TAU;
 
-use skidline_kart::Kart;
+use skidline_kart::{Kart, Slot};
 use skidline_sync::Seat;
 
 use super::camera::Stand;
@@ -85,11 +85,17 @@ pub fn draw(canvas: &mut Canvas, stand: &Stand, scene: &Scene, seat: Seat) {
 
 /// Points out the player's kart, and names the one to catch and any that is away. A name on each
 /// would be unreadable in a pack.
-pub fn tag(canvas: &mut Canvas, stand: &Stand, scene: &Scene, seat: Seat, size: u16) {
+pub fn tag(
+    canvas: &mut Canvas,
+    stand: &Stand,
+    scene: &Scene,
+    (seat, own): (Slot, Slot),
+    size: u16,
+) {
     let (x, y) = stand.spot([0.0, -0.2, 1.35]);
-    let to_catch = scene.race.place(seat).map(|place| place + 1) == scene.race.place(scene.seat);
+    let to_catch = scene.race.place(seat).map(|place| place + 1) == scene.race.place(own);
     let name = to_catch.then(|| (scene.names[seat].as_str(), WHITE));
-    if seat == scene.seat {
+    if seat == own {
         canvas.polygon(&[(x - 14.0, y - 18.0), (x + 14.0, y - 18.0), (x, y + 3.0)], INK);
         canvas.polygon(&[(x - 10.0, y - 16.0), (x + 10.0, y - 16.0), (x, y - 1.0)], GOLD);
     } else if let Some((text, colour)) = absence(scene.presence[seat]).or(name) {

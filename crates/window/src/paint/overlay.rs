@@ -18,7 +18,8 @@ const CONTROLS: [(&str, &str); 3] = [
 pub fn draw(canvas: &mut Canvas, scene: &Scene) {
     let mut shout =
         |text: &str, colour| canvas.text((MIDDLE, 240.0), text, Type::centred(130, colour));
-    let finished = scene.race.karts()[scene.seat.index()].finished.is_some();
+    let finished =
+        scene.followed().iter().all(|it| scene.race.karts()[it.index()].finished.is_some());
     match &scene.stage {
         Stage::Countdown(left) => shout(&(left.as_millis() / 500 + 1).min(3).to_string(), GOLD),
         Stage::Racing if scene.race.frame().0 < 40 => shout("GO!", GREEN),
@@ -92,7 +93,7 @@ fn result(canvas: &mut Canvas, scene: &Scene, verdict: &Verdict) {
     let rows = verdict.ranking.len().div_ceil(columns);
     for (index, &seat) in verdict.ranking.iter().enumerate() {
         let x = MIDDLE + 420.0 * ((index / rows) as f32 - (columns - 1) as f32 / 2.0);
-        let (y, own) = (128.0 + (index % rows) as f32 * 39.0, seat == scene.seat);
+        let (y, own) = (128.0 + (index % rows) as f32 * 39.0, scene.followed().contains(seat));
         canvas.plate((x - 200.0, y), (40.0, 34.0), livery(seat));
         canvas.plate((x - 156.0, y), (356.0, 34.0), WHITE.faded(if own { 0.28 } else { 0.1 }));
         canvas.text((x - 181.0, y + 26.0), &(index + 1).to_string(), Type::centred(26, WHITE));

@@ -52,3 +52,33 @@ fn the_widest_name_leaves_room_for_its_ping() {
     };
     assert!(beside("WWWWWWWWWW") == beside("W"));
 }
+
+#[test]
+fn each_on_a_couch_sees_its_own_kart_in_its_part_of_the_screen() {
+    use skidline_kart::{Grid, Pick};
+    for guests in [1, 2] {
+        let rules = Rules { seats: 2, seconds: 30, state_bytes: 0, stick_bits: 0, seed: 5 };
+        let grid = Grid { karts: 8, picks: vec![Pick { guests, ..Pick::default() }], track: None };
+        let mut game = Skidline::with_grid(rules, grid);
+        let mut scene = Scene { is_live: true, ..Scene::new(game.clone(), Seat::new(0).unwrap()) };
+        let (mut painter, followed) = (Painter::new(), scene.followed());
+        assert_eq!(followed.len(), 1 + usize::from(guests));
+        for frame in 0..900 {
+            // Long skids take a kart to the walls.
+            let buttons = skidline_sync::Input::from_bits(if frame % 70 < 45 { 7 } else { 0 });
+            game.step(&mut scene.race, Frame(frame), &[Some(buttons), None]);
+            if frame % 45 != 44 {
+                continue;
+            }
+            let pixels = painter.paint(&scene);
+            for (player, slot) in followed.iter().enumerate() {
+                let colour = livery(slot).rgb.iter().fold(0, |all, &it| all << 8 | it as u32);
+                let middle = pane(player, followed.len()).sum::<usize>() / (WIDTH / followed.len());
+                let rows = pixels.chunks(WIDTH).skip(HEIGHT / 2);
+                let own = rows.flat_map(|row| &row[middle - 70..middle + 70]);
+                let own = own.filter(|&&it| it == colour).count();
+                assert!(own > 100, "{own} pixels of player {player} in frame {frame}");
+            }
+        }
+    }
+}

@@ -26,3 +26,14 @@ fn a_held_enter_is_one_press() {
     });
     assert_eq!(hits, [true, false, false, true]);
 }
+
+#[test]
+fn each_on_a_couch_has_a_key_and_no_tap_is_lost_between_frames() {
+    use minifb::Key::{Q, Space, Up};
+    let keys = Arc::new(Keyboard::default());
+    for (key, down) in [(Up, true), (Space, true), (Up, false), (Q, true), (Space, false)] {
+        Listener(keys.clone()).set_key_state(key, down);
+    }
+    let changes = keys.changes.lock().unwrap().split_off(0).into_iter().chain([keys.controls()]);
+    assert_eq!(Vec::from_iter(changes.map(skidline_sync::Input::to_bits)), [2, 3, 1, 5, 4, 4]);
+}

@@ -61,7 +61,11 @@ fn one_who_restarts_during_a_call_is_called_again_but_only_once() {
 
 #[test]
 fn a_card_that_an_earlier_version_stored_is_read() {
-    let card = Card { start: None, ..card_of(["Ann", "Bob", "Cat"]) };
+    let mut card = Card { grid: Grid::default(), ..card_of(["Ann", "Bob", "Cat"]) };
+    let Card { race, heat, seconds, build, introducer, players, start, .. } = &card;
+    let stored = postcard::to_stdvec(&(race, heat, seconds, build, introducer, players, start));
+    assert_eq!(postcard::from_bytes(&stored.unwrap()).as_ref(), Ok(&card));
+    card.start = None;
     let Card { race, heat, seconds, build, introducer, players, .. } = &card;
     let stored = postcard::to_stdvec(&(race, heat, seconds, build, introducer, players)).unwrap();
     assert_eq!(postcard::from_bytes(&stored), Ok(card));

@@ -91,7 +91,7 @@ fn removed_seats_rank_last_the_earliest_lowest_unless_they_had_finished() {
     assert_eq!(removals.map(ranking), [[2, 0, 1], [2, 1, 0], [1, 2, 0]]);
 }
 
-fn remove_finisher(of: usize, frame: i32, ahead: &str, open: &str) -> Ruling {
+pub(super) fn remove_finisher(of: usize, frame: i32, ahead: &str, open: &str) -> Ruling {
     let Ruling::Record { frame, decisions, .. } = remove(of, frame) else { unreachable!() };
     let finisher = Finisher { seat: seat(of), ahead: seats(ahead), open: seats(open) };
     Ruling::Record { frame, decisions, finishers: vec![finisher] }

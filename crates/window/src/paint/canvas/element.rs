@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::f64::consts::TAU;
+use std::ops::Range;
 
 use wasm_bindgen::JsCast;
 use web_sys::{CanvasRenderingContext2d, HtmlCanvasElement};
@@ -21,18 +22,51 @@ pub struct Surface {
     /// The backdrop: the row at which each band ends, and its colour.
     bands: Vec<(usize, String)>,
     font_size: Cell<Option<u16>>,
+    /// How far right the pane that is being drawn is of the middle.
+    shift: f64,
 }
 
 impl Surface {
     pub fn on(element: HtmlCanvasElement) -> Option<Surface> {
         let context = element.get_context("2d").ok()??.dyn_into().ok()?;
-        Some(Surface { element, context, bands: Vec::new(), font_size: Cell::new(None) })
+        Some(Surface {
+            element,
+            context,
+            bands: Vec::new(),
+            font_size: Cell::new(None),
+            shift: 0.0,
+        })
+    }
+
+    /// Of what is drawn until [`end_pane`](Surface::end_pane), only the middle shows, and that in these `columns`.
+    pub fn begin_pane(&mut self, columns: Range<usize>) {
+        let edge =
+            |column| (column as f64 * f64::from(self.element.width()) / WIDTH as f64).round();
+        let (left, right) = (edge(columns.start), edge(columns.end));
+        let _ = self.context.reset_transform();
+        self.context.save();
+        self.context.begin_path();
+        self.context.rect(left, 0.0, right - left, self.element.height().into());
+        self.context.clip();
+        self.shift = ((columns.start + columns.end) as f64 - WIDTH as f64) / 2.0;
+    }
+
+    pub fn end_pane(&mut self) {
+        self.context.restore();
+        self.shift = 0.0;
+        self.fit();
+    }
+
+    fn fit(&self) {
+        let (width, height) = (f64::from(self.element.width()), f64::from(self.element.height()));
+        let _ = self.context.scale(width / WIDTH as f64, height / HEIGHT as f64);
+        let _ = self.context.translate(self.shift, 0.0);
+        self.font_size.set(None);
     }
 
     /// It begins each picture. The page may have resized the canvas since the last, which resets its context.
     pub fn backdrop(&mut self, colour: impl Fn(usize) -> Colour) {
         let (width, height) = (f64::from(self.element.width()), f64::from(self.element.height()));
-        let scale = (width / WIDTH as f64, height / HEIGHT as f64);
         if self.bands.is_empty() {
             self.bands.extend((0..HEIGHT).step_by(BAND).map(|y| (y + BAND, css(colour(y)))));
             self.bands
@@ -42,13 +76,12 @@ impl Surface {
         let _ = self.context.reset_transform();
         let mut top = 0.0;
         for (bottom, colour) in &self.bands {
-            let bottom = (*bottom as f64 * scale.1).round();
+            let bottom = (*bottom as f64 * (height / HEIGHT as f64)).round();
             self.context.set_fill_style_str(colour);
             self.context.fill_rect(0.0, top, width, bottom - top);
             top = bottom;
         }
-        let _ = self.context.scale(scale.0, scale.1);
-        self.font_size.set(None);
+        self.fit();
     }
 
     pub fn fill(&mut self, shape: &Shape, colour: Colour, _anti_alias: bool) {

@@ -1,6 +1,7 @@
 //! Drawing on the CPU, into a plain buffer.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use ab_glyph::{Font, FontRef, ScaleFont};
 use tiny_skia::{FillRule, IntSize, Paint, Path, PathBuilder, Pixmap, Rect, Transform};
@@ -14,6 +15,8 @@ type Dot = (i32, i32, f32);
 pub struct Surface {
     pixmap: Pixmap,
     pixels: Vec<u32>,
+    /// While a pane is drawn: its columns, and the picture that it goes into.
+    pane: (Range<usize>, Option<Pixmap>),
     font: FontRef<'static>,
     /// By letter and size.
     glyphs: HashMap<(char, u16), Vec<Dot>>,
@@ -27,6 +30,7 @@ impl Surface {
         Surface {
             pixmap: pixmap.expect("the size is a constant"),
             pixels: Vec::new(),
+            pane: (0..0, None),
             font: font.expect("the font is built in"),
             glyphs: HashMap::new(),
         }
@@ -37,6 +41,23 @@ impl Surface {
         self.pixels.clear();
         self.pixels.extend(rgba.iter().map(|&pixel| u32::from_be_bytes(pixel) >> 8));
         &self.pixels
+    }
+
+    /// Of what is drawn until [`end_pane`](Surface::end_pane), only the middle shows, and that in these `columns`.
+    pub fn begin_pane(&mut self, columns: Range<usize>) {
+        let other = self.pane.1.get_or_insert_with(|| self.pixmap.clone());
+        std::mem::swap(&mut self.pixmap, other);
+        self.pane.0 = columns;
+    }
+
+    pub fn end_pane(&mut self) {
+        let (columns, Some(other)) = &mut self.pane else { return };
+        std::mem::swap(&mut self.pixmap, other);
+        let (from, width) = ((WIDTH - columns.len()) / 2 * 4, columns.len() * 4);
+        let rows = self.pixmap.data_mut().chunks_mut(WIDTH * 4).zip(other.data().chunks(WIDTH * 4));
+        for (row, drawn) in rows {
+            row[columns.start * 4..][..width].copy_from_slice(&drawn[from..][..width]);
+        }
     }
 
     pub fn backdrop(&mut self, colour: impl Fn(usize) -> Colour) {

@@ -1,4 +1,4 @@
-use super::super::tests::{endorsed, finished, rejection};
+use super::super::tests::{endorsed, finished, rejection, remove_finisher};
 use super::final_order;
 use crate::fixture::*;
 use crate::protocol::extras;
@@ -11,10 +11,14 @@ const RANKING: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
 
 /// Of a race that began with four guests and bots.
 fn result(rulings: &[Ruling]) -> RaceResult {
+    signed_by("01234", rulings)
+}
+
+fn signed_by(signers: &str, rulings: &[Ruling]) -> RaceResult {
     let mut field = Field::lobby();
     field.rule(start("01234567", extras::allowing(Hash::default(), 4)));
     rulings.iter().for_each(|it| _ = field.rule(it.clone()));
-    endorsed(&field, None, "01234")
+    endorsed(&field, None, signers)
 }
 
 fn racers(codes: &[u8]) -> Vec<Racer> {
@@ -122,4 +126,15 @@ fn the_number_of_extras_is_told_apart_from_every_setting() {
     field.rule(start("01234567", full));
     let interval = crate::Particulars::of(field.log.entries(), &[], Seats::USUAL).interval;
     assert_eq!((ours.began(&field.log), interval), (true, 300));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_last_member_cannot_put_bots_ahead_of_a_winner_who_has_gone() {
+    let mut rulings = vec![remove_finisher(0, 10, "", "")];
+    rulings.extend((2..8).rev().map(|of| remove(of, 30 - of as i32)));
+    let why =
+        |order: &[u8]| rejection(&signed_by("1", &[&rulings[..], &[end(order, "")]].concat()));
+    assert_eq!(why(&[0, 100, 1, 2, 3, 4, 5, 6, 7]), None);
+    assert!(why(&[100, 0, 1, 2, 3, 4, 5, 6, 7]).is_some(), "known issue");
 }
