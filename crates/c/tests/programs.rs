@@ -664,3 +664,11 @@ fn each_watches_the_others_state_grow_over_udp_and_through_an_introducer() {
         assert_eq!(watched, raced);
     }
 }
+
+#[test]
+#[ignore = "needs a C compiler"]
+fn the_misuse_of_a_check_a_feed_or_a_spectator_is_an_error() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut program = Command::new(compile("tests/watching.c", "libskidline_c.a", folder.path()));
+    run(program.current_dir(&folder));
+}

@@ -5,6 +5,7 @@ const Karts := preload("karts.gd")
 
 var caption := Label.new()
 
+var _own_mark := MeshInstance3D.new()
 var _karts: Array[MeshInstance3D] = []
 ## Each kart is drawn so far from where it is, to hide a rollback.
 var _offsets: Array[Vector3] = []
@@ -17,6 +18,17 @@ func _ready() -> void:
 	sun.rotation_degrees = Vector3(-50, 30, 0)
 	for node: Node in [camera, sun, caption]:
 		add_child(node)
+	for at: Vector3 in Karts.GATES:
+		var gate := MeshInstance3D.new()
+		gate.mesh = TorusMesh.new()
+		gate.mesh.inner_radius = 4.9
+		gate.mesh.outer_radius = 5
+		gate.position = at
+		add_child(gate)
+	_own_mark.mesh = TorusMesh.new()
+	_own_mark.mesh.inner_radius = 1.2
+	_own_mark.hide()
+	add_child(_own_mark)
 	for seat in 12:
 		var kart := MeshInstance3D.new()
 		kart.mesh = SphereMesh.new()
@@ -39,6 +51,11 @@ func draw(previous: Dictionary, state: Dictionary, fraction: float, delta: float
 			_offsets[seat] *= fading
 			kart.position = previous.karts[seat].at.lerp(state.karts[seat].at, fraction) + _offsets[seat]
 			kart.scale = Vector3.ONE.lerp(kart.scale, fading)
+
+
+func mark_own(seat: int) -> void:
+	_own_mark.reparent(_karts[seat], false)
+	_own_mark.show()
 
 
 func smooth(was: Dictionary, now: Dictionary) -> void:
