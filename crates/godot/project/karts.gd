@@ -2,11 +2,12 @@
 # Karts hit one another by the arithmetic below, since the engine's own bodies can't be rolled back.
 extends Node3D
 
+enum Effect { BUMP, GATE }
+
 const GATES := [Vector3(14, 0, -14), Vector3(14, 0, 14), Vector3(-14, 0, 14), Vector3(-14, 0, -14)]
 const BOOST := 1 << 16
 const RADIUS := 0.7
 const LONGEST := 60 * 60
-enum Effect { BUMP, GATE }
 const GRID := 8
 ## In an order, a bot is this and its number.
 const BOT := 100

@@ -1,4 +1,5 @@
-# Which of the engine's physics can be rolled back. For each way to move eight karts it prints what the check says, and whether `check_determinism` alone would have.
+# Which of the engine's physics can be rolled back.
+# For each way to move eight karts it prints what the check says, and whether `check_determinism` alone would have.
 extends Node
 
 

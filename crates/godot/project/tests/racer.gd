@@ -1,4 +1,5 @@
-# The example, which also says what it has been told. With --quits it leaves the cup's last race, with --closes its window is closed, and with --bug its physics goes wrong once.
+# The example, which also says what it has been told.
+# With --quits it leaves the cup's last race, with --closes its window is closed, and with --bug its physics goes wrong once.
 extends "../main.gd"
 
 var counts := {"effect_predicted": 0, "effect_confirmed": 0, "effect_cancelled": 0, "corrected": 0, "settled": 0}
