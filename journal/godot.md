@@ -36,8 +36,6 @@ Bots never found it, since they keep out of corners. So the pages say to give th
 | What is drawn | A deep copy. | The library's own dictionary is free, but drawing code that wrote to it would cause a desync. Godot's read-only flag is shallow. |
 | A game that is freed | The race is abandoned. Closing the window leaves politely first, while the tree is whole. | A node out of the tree has no physics, so it would vote for wrong states. |
 
-RUNS
-
 ## A state that grows, in C
 
 A callback for "bytes in use" would have been one line, and would still forbid a pointer, and so a `std::vector` or any C# object. So a block may own memory, by `copy`, `discard`, `save` and `load`.
@@ -45,7 +43,22 @@ In C# the block holds a number in the game's own table. A `GCHandle` would be qu
 
 ## What each interface costs
 
-TIMES
+Microseconds of the game's thread for a frame: the paced check, a racer who is alone and feeds, and its spectator. The range of three runs of 240 frames, by [`timed.sh`](data/godot/timed.sh), on release builds and a machine of 32 cores whose load was 75 to 145.
+A small state is 256 bytes, and a large one 1 MiB, but 1,024 dictionaries in the last row. Godot's clock is the wall's, and the others' is CPU time. The racer's and the spectator's include their refreshes before and after the race.
+
+| | small: check | racer | spectator | large: check | racer | spectator |
+|---|--:|--:|--:|--:|--:|--:|
+| Rust | 2 | 88 to 94 | 111 to 119 | 2,340 to 4,523 | 890 to 1,070 | 466 to 604 |
+| Bevy, one resource | 23 to 25 | 316 to 347 | 297 to 302 | 11,127 to 12,133 | 1,446 to 1,702 | 869 to 972 |
+| C, flat | 2 to 3 | 117 to 123 | 141 to 149 | 2,353 to 3,799 | 1,250 to 1,343 | 1,403 to 1,477 |
+| C, owned | 2 to 3 | 113 to 122 | 131 to 141 | 2,392 to 3,056 | 679 to 972 | 413 to 469 |
+| C#, flat | 56 to 84 | 165 to 180 | 177 to 186 | 2,112 to 3,091 | 1,418 to 2,731 | 1,835 to 2,946 |
+| C#, `Game<TState>` | 98 | 223 to 232 | 186 to 195 | 6,180 to 6,890 | 1,777 to 2,742 | 1,293 to 1,530 |
+| Godot, one packed array | 155 to 173 | 380 to 404 | 268 to 288 | 4,368 to 4,971 | 1,098 to 1,979 | 602 to 1,071 |
+| Godot, a dictionary for 64 bytes | 204 to 254 | 430 to 469 | 267 to 323 | 9,021 to 10,494 | 6,976 to 7,953 | 9,018 to 10,041 |
+
+An owned state in C is cheaper to draw than a flat one, since a refresh copies out only the pointer. The check's large figures are probably mostly first touches of the 240 MiB that it keeps.
+**The one slow case is many dictionaries in Godot**: each is copied for the rollback and twice more to draw. A thousand take half of a frame, so the addon's page says to use packed arrays.
 
 ## What the pages got wrong
 
