@@ -62,7 +62,8 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [near-races](near-races.md), [league-at-scale](league-at-scale.md) | Players time the league's relays, and each copy matches its own players first. |
 | | [matcher](matcher.md) | Earlier meetings count by their mean over a race, and not by its worst pair. |
 | | [places](places.md) | The relays of a place are a pool, and each copy gives out those that it has lately given least. |
-| | [leases](leases.md), [pools](pools.md) | One copy has each key and each pool in memory. A call goes out once the database has it, or else that copy's heir. |
+| | [leases](leases.md), [pools](pools.md) | One copy has each key and each pool in memory. A call goes out once the database has it, or else that copy's heir and its disk. |
+| | [collapse](collapse.md) | Nothing may get dearer as the league falls behind: nobody leaves a busy pool, late copies and pages go in batches, and new entries are shed. |
 | | [league-at-its-peak](league-at-its-peak.md) | Results, checks and summaries ride on the next entry, and a ticket is shared only once its own copy has passed it over. |
 | | [checks-in-a-race](checks-in-a-race.md) | A player checks its receipts every 30 s in a race too, at the price of the aim for requests. |
 | | [lean-tables](lean-tables.md) | A race is three packed rows, a ticket is written only if it waits, and no batch waits for a lock. |

@@ -20,6 +20,4 @@ Take them one at a time, each with the twenty-seed table and `smooth` before the
 
 | | |
 |---|---|
-| `e19f7917` | The league sheds entries when it is short of CPU, and the script for separate hosts. [The trials](pools.md) ran on it. It has no tests |
-| `37eb398d` | Late copies of a result are filed together. It has no tests |
 | `fe961430` | A mend of D1086, whose tests have never run |

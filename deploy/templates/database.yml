@@ -41,7 +41,8 @@ bootstrap:
         autovacuum_naptime: 10s
         wal_compression: lz4
         checkpoint_timeout: 15min
-        max_wal_size: 4GB
+        # After a checkpoint each page is logged whole, which for 5 million players is 4 GB. Only a busy league ever has this much.
+        max_wal_size: 32GB
         # For how long a standby that hangs holds up commits.
         wal_sender_timeout: 5s
         wal_receiver_timeout: 5s

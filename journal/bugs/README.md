@@ -317,7 +317,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L1032. An old copy ended a hearing just after the upgrade, by what it had read before](L1032-an-old-copy-ended-a-hearing-behind-the-upgrade.md) | fixed | None beyond L1025's |
 | [L1033. A call that the disk had refused was not saved while the league hung](L1033-a-call-waited-for-a-league-that-hung.md) | fixed | A short-lived thread for each such paper |
 | [L1091. The first `/health` after PgBouncer has restarted is 503](L1091-one-503-after-pgbouncer-restarts.md) | open | None |
-| [L1101. A race that a restore has lost stays lost, once its day is archived](L1101-lost-and-then-archived.md) | open | None |
+| [L1101. A race that a restore has lost stayed lost, once its day was archived](L1101-lost-and-then-archived.md) | fixed | 9 bytes for each archived race |
 
 ## No result, or a player is kept out
 

@@ -823,9 +823,9 @@ async def held_rows(rig: Rig) -> None:
 
     assert await finish(await copy.race(stuck))
     waiting = [await copy.race(stuck), await copy.race(keys(8))]
-    # It has waited longest, so it would be in every race.
-    oldest = partial(copy.signed, Key(), "POST", "/v1/queue", entry(build="held"))
-    await oldest()
+    # The copy has their leases. One of them has waited longest at each call, and so would be in its race.
+    oldest = keys(5)
+    await asyncio.gather(*(copy.signed(it, "POST", "/v1/queue", entry(build=it.hex)) for it in oldest))
     # No time-out frees these. So a batch that waited for one would fail as a whole, however fast this machine is.
     with closing(psycopg2.connect(pg.url())) as holder:
         holder.cursor().execute("UPDATE tickets SET expires = expires; UPDATE players SET wins = wins")
@@ -833,17 +833,50 @@ async def held_rows(rig: Rig) -> None:
         asks = [partial(finish, it) for it in waiting]
         asks += [partial(copy.signed, key, "POST", "/v1/queue", entry(build="stuck")) for key in stuck[:4]]
         asks += [partial(copy.signed, key, "DELETE", "/v1/queue") for key in stuck[4:]]
-        asks.append(oldest)
         blocked = f"SELECT query FROM pg_stat_activity WHERE {holder.info.backend_pid} = ANY (pg_blocking_pids(pid))"
         pestering = [asyncio.create_task(pester(it)) for it in asks]
-        for _ in range(5):
-            await asyncio.sleep(0.5)
+        for key in oldest:
+            ask = partial(copy.signed, key, "POST", "/v1/queue", entry(build="held"))
+            await ask()
+            pestering.append(asyncio.create_task(pester(ask)))
             assert not pg.select(blocked), "a batch waits"
             assert await finish(await asyncio.wait_for(copy.race(keys(8), build="held"), 60))
         for it in pestering:
             it.cancel()
     assert await finish(waiting[0]) and await finish(waiting[1])
     assert pg.select("SELECT sum(races), max(races) FROM players") == [(8 * 8, 2)]
+
+
+@case
+async def load_through_outages(rig: Rig) -> None:
+    """Three copies with an --outage are under load. The database hangs and crashes, and copies die and are paused, also meanwhile."""
+    pg = Postgres(rig)
+    flags = ("--rate", 100000, "--seconds", 5, "--outage", 30, "--key", await rig.found(pg.url()), "--database", pg.url())
+    copies = [await rig.copy(*flags, data=f"copy-{at}") for at in range(3)]
+    await until(lambda: len(pg.select(f"SELECT id FROM copies WHERE heir <> '{'0' * 16}'")) == 3, "a copy has no heir")
+    words = ("--rate=10", "--race=3", "--seconds=32", "--busy=8", "--online=400", *(it.url for it in copies))
+    load = asyncio.create_task(rig.program(rig.binary, "league", "load", *words, env={"TOKIO_WORKER_THREADS": "2"}))
+    await until(lambda: len(pg.select("SELECT race FROM placings")) >= 20, "no race is counted")
+    caller = (await by_leases(copies))[0]
+    pg.signal(signal.SIGSTOP)
+    await asyncio.sleep(5)
+    await until(lambda: any((caller.data / "calls").iterdir()), "it calls nobody without the database")
+    caller.kill()
+    await asyncio.sleep(1)
+    pg.signal(signal.SIGCONT)
+    await asyncio.sleep(4)
+    await caller.start()
+    await asyncio.sleep(3)
+    paused = (await by_leases(copies))[0]
+    paused.process.send_signal(signal.SIGSTOP)
+    await asyncio.sleep(4)
+    paused.process.send_signal(signal.SIGCONT)
+    await asyncio.sleep(3)
+    await asyncio.to_thread(pg.run, "pg_ctl", "-m", "immediate", "stop")
+    await asyncio.sleep(2)
+    await asyncio.to_thread(pg.start)
+    status, said = await load
+    assert status == 0, said
 
 
 @case

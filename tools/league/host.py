@@ -10,7 +10,8 @@
   crash | promote | hang SECONDS | sql TEXT | end league|proxy|load|watch
 
 Hosts are HOST:PORT, with commas between them. From the environment: LEAGUE (the program), KEY (its key's file), PEM (the proxy's
-certificate and key), LOGS, STATE (a folder for data), PORT, LISTEN, and NETWORK (which may connect to a database).
+certificate and key), LOGS, STATE (a folder for data), PORT, LISTEN, NETWORK (which may connect to a database),
+SHARED_BUFFERS and MAX_WAL_SIZE. A database's disk needs 1.5 times that, 1.3 kB for each player and 5 kB for each race.
 """
 
 import json
@@ -35,9 +36,11 @@ SETTINGS = f"""
 listen_addresses = '{LISTEN}'
 unix_socket_directories = ''
 max_connections = 600
-shared_buffers = {ENV.get("SHARED_BUFFERS", "8GB")}
-max_wal_size = 6GB
+shared_buffers = {ENV.get("SHARED_BUFFERS", "6GB")}
+max_wal_size = {ENV.get("MAX_WAL_SIZE", "8GB")}
 wal_keep_size = 2GB
+wal_buffers = 128MB
+wal_init_zero = off
 wal_compression = lz4
 checkpoint_timeout = 15min
 autovacuum_naptime = 10s
@@ -135,11 +138,11 @@ def spawn(name: str, command: list[str], log: str) -> None:
 
 def copy(databases: str, *flags: str) -> None:
     command = [ENV["LEAGUE"], "--listen", f"{LISTEN}:{PORT}", "--key", ENV["KEY"], "--database", url(databases)]
-    spawn("league", [*command, "--rate=10000000", "--behind-proxy", *flags], "copy.log")
+    spawn("league", [*command, f"--data={STATE}", "--rate=10000000", "--behind-proxy", *flags], "copy.log")
 
 
 def proxy(copies: str) -> None:
-    """The load comes from a few addresses, so it lacks the stack's limit on each one's connections."""
+    """The load's players share a few addresses and connections, so it lacks the stack's limits on each of those."""
     template = (Path(__file__).resolve().parents[2] / "deploy/templates/proxy.cfg").read_text()
     [defaults] = re.findall(r"^global.*?(?=^frontend)", template, re.DOTALL | re.MULTILINE)
     [backend] = re.findall(r"^cache books.*?(?=^{% for)", template, re.DOTALL | re.MULTILINE)
@@ -149,7 +152,7 @@ def proxy(copies: str) -> None:
     default_backend league
 """
     servers = "".join(f"    server copy{at} {it}\n" for at, it in enumerate(copies.split(",")))
-    text = defaults + frontend + backend + servers
+    text = defaults.replace("global\n", "global\n    tune.h2.max-concurrent-streams 5000\n") + frontend + backend + servers
     (STATE / "proxy.cfg").write_text(text.replace(" proto h2", "") if ENV.get("HTTP1") else text)
     spawn("proxy", [ENV.get("HAPROXY", "haproxy"), "-db", "-f", str(STATE / "proxy.cfg")], "proxy.log")
 

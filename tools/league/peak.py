@@ -27,9 +27,9 @@ LANES = ("nonces", "entries", "matching", "filings")
 SEATS, REPORT_S = 8, 5
 THREADS = {"TOKIO_WORKER_THREADS": "5"}
 # How long the league may take to be normal, once it has a database again.
-BACK_WITHIN_S = {"promotion": 10, "hang": 30, "kill": 5}
-DOWN_S = {"promotion": 0, "hang": 60, "kill": 0}
-WATCHED_S = {"promotion": 25, "hang": 60, "kill": 20}
+BACK_WITHIN_S = {"promotion": 10, "outage": 30, "hang": 30, "kill": 5}
+DOWN_S = {"promotion": 0, "outage": 60, "hang": 60, "kill": 0}
+WATCHED_S = {"promotion": 25, "outage": 60, "hang": 60, "kill": 20}
 FLAGS = "--behind-proxy --outage=90 --pool-by-place --region=eu --region=us --region=asia"
 STATEMENTS = """SELECT left(regexp_replace(query, '\\s+', ' ', 'g'), 70), sum(calls), sum(total_exec_time), sum(wal_bytes)
     FROM pg_stat_statements GROUP BY 1 ORDER BY 3 DESC"""
@@ -168,8 +168,9 @@ async def run(rig: Rig, options: argparse.Namespace) -> list[str]:
     statements = primary.select(STATEMENTS)[:12]
     if options.fault:
         await asyncio.sleep(1)
-    if options.fault == "promotion":
+    if options.fault in ("promotion", "outage"):
         primary.run("pg_ctl", "-m", "immediate", "stop")
+        await asyncio.sleep(DOWN_S[options.fault])
         assert not standby.run("pg_ctl", "promote"), "the standby is not promoted"
     elif options.fault == "hang":
         primary.signal(SIGSTOP)
@@ -225,7 +226,8 @@ async def main() -> bool:
         parser.add_argument(f"--{name}", type=int, default=default, help=meaning)
     parser.add_argument("--flags", default=FLAGS, help="of each copy")
     parser.add_argument("--load-flags", default="--http2=4", help="of each load")
-    parser.add_argument("--fault", choices=DOWN_S, help="then crash the primary, hang it for a minute, or kill a copy")
+    faults = "then crash the primary and promote at once or in a minute, hang it for a minute, or kill a copy"
+    parser.add_argument("--fault", choices=DOWN_S, help=faults)
     options = parser.parse_args()
     async with Rig(options.skidline) as rig:
         missed = await run(rig, options)

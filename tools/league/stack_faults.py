@@ -188,11 +188,16 @@ async def keeps_each_room_together(stack: Stack, proxy: Proxy) -> None:
     async def probe_gives(status: int) -> bool:
         return bool((await proxy.get("/play/meet/introducer-1"))[0] == status)
 
-    async def enter(rooms: range) -> set[str]:
-        """Gives the introducers that they are at."""
+    async def enter(rooms: range) -> list[str]:
+        """Gives the introducer that each is at."""
         urls = (f"{proxy.url}/play/meet/room-{it}" for it in rooms)
         sockets = [await guests.enter_async_context(proxy.http.ws_connect(it)) for it in urls]
-        return {it._response.headers["Skidline-Introducer"] for it in sockets}
+        return [it._response.headers["Skidline-Introducer"] for it in sockets]
+
+    async def callers(introducer: str) -> int:
+        """Besides its guests, they are the proxy's check and any connection that it keeps idle."""
+        its = f"sport = {stack.settings['introducer'][introducer]['port']}"
+        return len((await stack.rig.program("ss", "-Htn", "state", "established", its))[1].splitlines())
 
     async with AsyncExitStack() as guests:
         await stack.cut_power("introducer:1")
@@ -200,8 +205,9 @@ async def keeps_each_room_together(stack: Stack, proxy: Proxy) -> None:
         await enter(range(24))
         await stack.do("ctl", "start", "introducer:1")
         await until(lambda: probe_gives(400), "the proxy does not find it again")
-        assert await enter(range(24)) == {"introducer-2"}, "a room is split"
-        assert len(await enter(range(24, 32))) == 2, "new rooms are not shared out"
+        assert await enter(range(24)) == ["introducer-2"] * 24 and await callers("2") >= 48, "a room is split"
+        share = (await enter(range(24, 56))).count("introducer-1")
+        assert 4 < share < 28 and await callers("1") >= share, "new rooms are not shared out"
     say("each room has stayed at one introducer")
 
 

@@ -71,11 +71,9 @@ impl Routes {
         let name = |header| text(header)?.parse().ok();
         it.home = name(HOME_HEADER).or(it.home);
         it.way_home = (it.home.is_some() && name(COPY_HEADER) == it.home).then_some(turn);
-        // A player's own pauses see to a second. And it keeps asking for a race, which may need no database.
+        // A player's own pauses see to a second.
         let seconds = text(RETRY_AFTER.as_str()).and_then(|it| it.parse::<u64>().ok());
-        if let Some(seconds @ 2..) =
-            seconds.filter(|_| !["/v1/queue", "/v1/league"].contains(&path))
-        {
+        if let Some(seconds @ 2..) = seconds.filter(|_| path != "/v1/league") {
             let ms = 1000 * seconds.min(LONGEST_WAIT_SECONDS);
             let wait = Duration::from_millis(fastrand::u64(ms / 2..=ms));
             it.put_off.push((path.into(), Instant::now() + wait));

@@ -171,9 +171,9 @@ DROP TABLE fat_calls;
 ALTER TABLE handouts RENAME TO fat_handouts;
 CREATE TABLE handouts (
     race TEXT COLLATE "C" NOT NULL,
-    gave_up SMALLINT NOT NULL,
+    kind SMALLINT NOT NULL,
     seats SMALLINT NOT NULL,
-    CONSTRAINT handout PRIMARY KEY (race, gave_up, seats)
+    CONSTRAINT handout PRIMARY KEY (race, kind, seats)
 );
 INSERT INTO handouts SELECT race, 0, SUM(1 << (strpos(substr(roster, strpos(roster, '"keys":[')), key) / 67))
 FROM fat_handouts JOIN fat_races ON id = race GROUP BY race;
@@ -195,8 +195,13 @@ CREATE TABLE builds (name TEXT PRIMARY KEY, closed TEXT);
 -- Every release reads that column on each new connection. So an older copy that had none open as this began gets none.
 ALTER TABLE league RENAME COLUMN key TO owner;
 
--- The races whose names come before this may have been archived.
-ALTER TABLE league ADD COLUMN archived TEXT NOT NULL DEFAULT '';
+-- See `Archived`.
+CREATE TABLE archived (
+    moment TEXT COLLATE "C" NOT NULL,
+    first TEXT COLLATE "C" NOT NULL,
+    races BYTEA NOT NULL,
+    CONSTRAINT archived_batch PRIMARY KEY (moment, first)
+);
 
 -- No paper could be handed in while this ran.
 UPDATE league SET down_until = up_at WHERE down_until < up_at;

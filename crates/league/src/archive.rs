@@ -1,9 +1,9 @@
 //! Moves the races of whole days out of the database, into files.
 //!
-//! The league first notes up to which race it may have done so. It takes no race from before that back, so none is counted twice,
-//! and it takes no receipt of one for lost. A batch is on the disk before its rows go.
+//! The league keeps each one's name. It takes none of those back, so none is counted twice, and it takes no receipt of one for lost.
+//! A batch is on the disk before its rows go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::ops::DerefMut;
@@ -13,7 +13,6 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use flate2::Compression;
 use flate2::write::GzEncoder;
-use serde::Deserialize;
 use serde_json::{Value, json};
 use skidline_league_client::unix_ms;
 use skidline_terminal::say;
@@ -21,7 +20,7 @@ use sqlx::AnyConnection;
 
 use crate::League;
 use crate::database::{Connection, Database, list};
-use crate::tables::{Link, Paper, Placings, Race};
+use crate::tables::{Archived, Link, Paper, Placings, Race};
 
 const DAY_MS: i64 = 86_400_000;
 const AT_A_TIME: usize = 200;
@@ -42,26 +41,25 @@ fn day(text: &str) -> Result<i64> {
     Ok(start.as_millis().try_into()?)
 }
 
-/// A race whose name comes before this, and that the database lacks, has been archived. Read it after looking for the race.
-pub async fn horizon(
+/// Those of `races` that have been archived. Ask after looking for their rows.
+pub async fn among(
     connection: &mut Connection<impl DerefMut<Target = AnyConnection>>,
-) -> Result<String> {
-    #[derive(Deserialize)]
-    struct Row {
-        archived: String,
-    }
-    let mut rows: Vec<Row> = connection.select("SELECT archived FROM league", []).await?;
-    Ok(rows.pop().context("the league's row has gone")?.archived)
+    races: &BTreeSet<String>,
+) -> Result<BTreeSet<String>> {
+    let moments = list(races.iter().filter_map(|it| it.get(..Archived::MOMENT)));
+    let sql = "SELECT * FROM archived WHERE moment IN LIST($1)";
+    let rows: Vec<Archived> = connection.select(sql, [moments]).await?;
+    let names =
+        rows.iter().flat_map(|row| row.races.iter().map(|it| format!("{}{it}", row.moment)));
+    Ok(names.filter(|it| races.contains(it)).collect())
 }
 
 impl League {
-    /// A race that nothing has been handed in for stays, and so does one whose hearing is not over. Several of these may run at once.
+    /// A race with no result stays, since a restore may have lost one that is yet to come back. Several of these may run at once.
     pub async fn archive(&self, Archive { before, to }: Archive) -> Result<()> {
         ensure!(before <= unix_ms() - DAY_MS, "today's and yesterday's races are always kept");
         fs::create_dir_all(&to).with_context(|| format!("can't make {}", to.display()))?;
         let end = Race::id_at(before);
-        let sql = "UPDATE league SET archived = $1 WHERE archived < $1";
-        self.database.connect().await?.run(sql, [end.as_str().into()]).await?;
         let (mut shelf, mut after) = (Shelf { folder: to, file: None, races: 0 }, String::new());
         while let Some(last) = move_some(&self.database, (&after, &end), &mut shelf).await? {
             after = last;
@@ -78,7 +76,7 @@ async fn move_some(
     shelf: &mut Shelf,
 ) -> Result<Option<String>> {
     let mut transaction = database.begin().await?;
-    let sql = "SELECT * FROM races WHERE id > $1 AND id < $2 AND state NOT IN ('open', 'reported')
+    let sql = "SELECT * FROM races WHERE id > $1 AND id < $2 AND result IS NOT NULL
         ORDER BY id LIMIT $3 FOR UPDATE SKIP LOCKED";
     let races: Vec<Race> =
         transaction.select(sql, [after.into(), end.into(), AT_A_TIME.into()]).await?;
@@ -88,6 +86,7 @@ async fn move_some(
     let placings: Vec<Placings> = transaction.select(&take("placings"), ids.clone()).await?;
     let links: Vec<Link> = transaction.select(&take("links"), ids.clone()).await?;
     transaction.run("DELETE FROM races WHERE id IN LIST($1)", ids).await?;
+    transaction.add(&names_of(&races)?).await?;
     let mut days = BTreeMap::<String, Vec<Value>>::new();
     for Race { id, roster, board, names, state, result, since, .. } in &races {
         let papers = papers.iter().filter(|it| it.race == *id).map(|it| (&it.slot, &it.file));
@@ -111,6 +110,23 @@ async fn move_some(
     }
     transaction.commit().await?;
     Ok(races.last().map(|it| it.id.clone()))
+}
+
+/// They are in order.
+fn names_of(races: &[Race]) -> Result<Vec<Archived>> {
+    let mut rows = Vec::<Archived>::new();
+    for Race { id, .. } in races {
+        let parts = id.split_at_checked(Archived::MOMENT);
+        let parts = parts.and_then(|(moment, rest)| Some((moment, rest.parse().ok()?)));
+        let (moment, rest) = parts.with_context(|| format!("{id} is no race's name"))?;
+        match rows.last_mut().filter(|it| it.moment == moment) {
+            Some(row) => row.races.push(rest),
+            None => {
+                rows.push(Archived { moment: moment.into(), first: id.clone(), races: vec![rest] })
+            }
+        }
+    }
+    Ok(rows)
 }
 
 fn day_of(race: &str) -> Result<String> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
 
 use crate::database::{Absence, Database, Servers};
@@ -23,6 +24,22 @@ pub static BACK_ROOM: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name("back-room").enable_all().build().expect("threads can be started")
 });
+
+/// Runs `work` on a thread of its own once it has one of the `turns`, unless this is dropped first.
+///
+/// It waits in the back room. Among the requests, each turn would last as long as their queue, and so the fewest would be had under overload.
+pub async fn in_turn<T: Send + 'static>(
+    turns: Arc<Semaphore>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Refusal> {
+    let mut waiting = JoinSet::new();
+    let take_a_turn = async {
+        let turn = turns.acquire_owned().await;
+        spawn_blocking(|| (work(), turn).0).await.ok()
+    };
+    waiting.spawn_on(take_a_turn, BACK_ROOM.handle());
+    waiting.join_next().await.and_then(Result::ok).flatten().ok_or(Refusal::Unavailable)
+}
 
 /// So many are enough to find out that the database is back.
 const PROBES: usize = 64;

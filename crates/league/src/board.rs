@@ -1,36 +1,123 @@
 //! What anyone may read, as JSON or as a page.
 
 mod ladder;
+mod papers;
+mod players;
+mod races;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::Result;
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 use serde_json::Value;
 use skidline_league_client::{
-    Board, KeptPaper, Leaderboard, Link, PaperKind, Placing, PlayerPage, RacePage, Standing,
+    Board, KeptPaper, Leaderboard, Placing, PlayerPage, RacePage, Standing,
 };
-use skidline_sync::{PublicKey, Seat};
+use skidline_sync::PublicKey;
 
-use crate::counting::Gist;
+use crate::batch::{Batcher, By, Lane};
 use crate::database::{Database, Pooled, json, list};
+use crate::metrics::Metrics;
 use crate::rating::Change;
-use crate::tables::{self, Bar, Name, Paper, Placings, Player, Race, Step, packed};
+use crate::refusal::Refusal;
+use crate::tables::{self, Bar, Name, Paper, Placings, Player, Race};
 pub use ladder::Ladder;
+use players::PlayerRows;
+use races::RaceRows;
 
-/// The latest 50 races from a [`Step`] back.
-const HISTORY: &str = "WITH RECURSIVE history (step, depth) AS (
-        SELECT CAST($1 AS TEXT) COLLATE \"C\", 1
-        UNION ALL SELECT (
-            SELECT lower(hex(substr(earlier, 14 * strpos('0123456789abcdef', substr(step, 28)) - 13, 14)))
-            FROM placings WHERE race = substr(step, 1, 27)
-        ) COLLATE \"C\", depth + 1 FROM history WHERE step IS NOT NULL AND depth < 50
-    ) SELECT *, (SELECT step FROM history WHERE substr(step, 1, 27) = race LIMIT 1) AS step
-    FROM placings WHERE race = ANY (ARRAY(SELECT substr(step, 1, 27) FROM history)) ORDER BY race DESC";
+/// The players on a page of the leaderboard, unless it asks for another number.
+pub const PAGE: u32 = 50;
 const MOST_FOUND: u32 = 50;
-/// A player who is further than this below any rung has no rank, until a copy that has just started has its ladder.
-const MOST_COUNTED: i64 = 2 * ladder::EXACT;
+
+/// The pages that are read most. They go in batches, since one that had a connection to itself would keep it for five round trips.
+///
+/// Their rows are unpacked by each request, so that one which can't be read fails no other player's or race's page.
+pub struct Readers {
+    pub ladder: Arc<Ladder>,
+    players: Batcher<(Board, PublicKey), Option<PlayerRows>>,
+    races: Batcher<String, Option<RaceRows>>,
+    papers: Batcher<String, Option<Vec<Value>>>,
+    latest: Batcher<(), Arc<[RacePage]>>,
+    tops: Batcher<Board, Leaderboard>,
+    database: Database,
+    metrics: Metrics,
+}
+
+impl Readers {
+    pub fn new(database: &Database, metrics: &Metrics) -> Readers {
+        let (lane, ladder) =
+            (|| Lane { name: "requests", pace_ms: 10, most: 100 }, Arc::<Ladder>::default());
+        let its = ladder.clone();
+        let read_players = move |database, asked| players::read(database, asked, its.clone());
+        Readers {
+            ladder,
+            players: Batcher::wide(2, lane(), database, metrics, read_players),
+            races: Batcher::new(lane(), database, metrics, races::read),
+            papers: Batcher::new(lane(), database, metrics, papers::read_short),
+            latest: Batcher::new(lane(), database, metrics, latest),
+            tops: Batcher::new(lane(), database, metrics, tops),
+            database: database.clone(),
+            metrics: metrics.clone(),
+        }
+    }
+
+    pub async fn player(
+        &self,
+        board: Board,
+        key: PublicKey,
+    ) -> Result<Option<PlayerPage>, Refusal> {
+        self.unpacked(ask(&self.players, (board, key)).await?.map(PlayerRows::page).transpose())
+    }
+
+    pub async fn race(&self, id: String) -> Result<Option<RacePage>, Refusal> {
+        self.unpacked(ask(&self.races, id).await?.map(RaceRows::page).transpose())
+    }
+
+    pub async fn papers(&self, id: String) -> Result<Vec<KeptPaper>, Refusal> {
+        let rows = match ask(&self.papers, id.clone()).await? {
+            Some(rows) => Some(rows),
+            None => self.metrics.timed("requests", papers::read_long(&self.database, &id)).await,
+        };
+        self.unpacked(rows.ok_or(Refusal::Unavailable)?.into_iter().map(papers::describe).collect())
+    }
+
+    /// The newest races, and the newest that can be watched.
+    pub async fn latest(&self) -> Result<Arc<[RacePage]>, Refusal> {
+        ask(&self.latest, ()).await
+    }
+
+    /// The first page of its leaderboard.
+    pub async fn top(&self, board: Board) -> Result<Leaderboard, Refusal> {
+        ask(&self.tops, board).await
+    }
+
+    fn unpacked<T>(&self, page: Result<T>) -> Result<T, Refusal> {
+        let page = page.inspect_err(|why| self.metrics.failed("requests", format_args!("{why:#}")));
+        page.or(Err(Refusal::Unavailable))
+    }
+}
+
+/// A reader who is turned away makes no outage.
+async fn ask<Q: Send + 'static, A: Send + 'static>(
+    lane: &Batcher<Q, A>,
+    question: Q,
+) -> Result<A, Refusal> {
+    if lane.is_pressed() {
+        Err(Refusal::Unavailable)
+    } else {
+        lane.ask_by(By::League, question).await
+    }
+}
+
+/// The rows that have each text in that column.
+fn by_column(column: &str, rows: Vec<Value>) -> BTreeMap<String, Vec<Value>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for row in rows {
+        all.entry(row[column].as_str().unwrap_or_default().to_owned()).or_default().push(row);
+    }
+    all
+}
 
 /// The last row of a page of the leaderboard. Unlike an offset, it costs the same at any depth.
 pub struct Cursor {
@@ -92,87 +179,21 @@ pub async fn leaderboard(
     Ok(Leaderboard { players, next })
 }
 
-pub async fn player(
-    database: &Database,
-    ladder: &Ladder,
-    board: &Board,
-    key: &PublicKey,
-) -> Result<Option<PlayerPage>> {
-    #[derive(Deserialize)]
-    struct Count {
-        ahead: i64,
-    }
-    #[derive(Deserialize)]
-    struct Found {
-        #[serde(flatten)]
-        player: Player,
-        bar: Option<i64>,
-    }
-    #[derive(Deserialize)]
-    struct Raced {
-        step: Step,
-        #[serde(flatten)]
-        all: Placings,
-    }
-    let key = Value::from(key.to_string());
-    let sql = "SELECT *, (SELECT MAX(barred_until) FROM players WHERE key = unhex($3) AND barred_until > 0) AS bar
-        FROM players WHERE mode = $1 AND season = $2 AND key = unhex($3)";
-    let mut connection = database.connect_for_request().await?;
-    let found = connection.select(sql, on(board, [key.clone()])).await?.pop();
-    let Some(Found { player, bar }) = found else { return Ok(None) };
-    let player = Player { barred_until: bar.unwrap_or(0), ..player };
-    let sql = "SELECT COUNT(*) AS ahead FROM (SELECT 1 FROM players WHERE mode = $1 AND season = $2 AND races > 0
-        AND (score, key) > ($3, unhex($4)) AND (score, key) < ($5, unhex($6)) ORDER BY score, key LIMIT $7) AS better";
-    let (rung, its_rank) = ladder.above(board, player.score, player.key);
-    let between = [
-        player.score.into(),
-        key,
-        rung.score.into(),
-        rung.key.to_string().into(),
-        MOST_COUNTED.into(),
-    ];
-    let count = connection.select::<Count>(sql, on(board, between)).await?.pop();
-    let count = count.filter(|it| player.form.races > 0 && it.ahead < MOST_COUNTED);
-    let rank = count.map(|it| its_rank + it.ahead + 1);
-    let latest = player.latest.unwrap_or_default().to_string();
-    let history: Vec<Raced> = connection.select(HISTORY, [latest.into()]).await?;
-    let own = |it: &Raced| placing(&it.all, usize::from(it.step.0[13] & 15), player.key);
-    let placings = history.iter().filter_map(own).collect();
-    Ok(Some(PlayerPage { standing: standing(rank, player), placings }))
-}
-
 /// Those of `ids` that there are, newest first.
 pub async fn races(database: &Database, ids: &[String]) -> Result<Vec<RacePage>> {
-    let mut connection = database.connect_for_request().await?;
-    let sql = "SELECT * FROM races WHERE id IN LIST($1) ORDER BY id DESC";
-    let races: Vec<Race> = connection.select(sql, [list(ids)]).await?;
-    let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
-    let placings: Vec<Placings> = connection.select(sql, [list(ids)]).await?;
-    let sql = "SELECT * FROM links WHERE race IN LIST($1) ORDER BY seat, kind";
-    let links: Vec<tables::Link> = connection.select(sql, [list(ids)]).await?;
-    let page = |race: Race| {
-        let seats = race.keys()?.into_iter().enumerate();
-        let Race { id, roster, board, names, state, since, due, .. } = race;
-        let its = placings.iter().find(|it| it.race == id);
-        let link = |it: &tables::Link| (it.seat, Link { kind: it.kind, url: it.url.clone() });
-        let mut placings = Vec::from_iter(seats.filter_map(|(seat, key)| placing(its?, seat, key)));
-        placings.sort_by_key(|it| it.key);
-        Ok(RacePage {
-            roster: serde_json::from_str(&roster)?,
-            placings,
-            board,
-            links: links.iter().filter(|it| it.race == id).map(link).collect(),
-            names,
-            state,
-            since,
-            due,
-        })
-    };
-    races.into_iter().map(page).collect()
+    let ids = Vec::from_iter(BTreeSet::from_iter(ids).into_iter().rev().cloned());
+    races::read(database.clone(), ids).await?.into_iter().flatten().map(RaceRows::page).collect()
 }
 
-/// The newest races, and the newest that can be watched.
-pub async fn latest(database: &Database) -> Result<Vec<RacePage>> {
+async fn tops(database: Database, boards: Vec<Board>) -> Result<Vec<Leaderboard>> {
+    let mut tops = BTreeMap::new();
+    for board in BTreeSet::from_iter(&boards) {
+        tops.insert(board, leaderboard(&database, board, None, PAGE).await?);
+    }
+    Ok(boards.iter().map(|it| tops[it].clone()).collect())
+}
+
+async fn latest(database: Database, readers: Vec<()>) -> Result<Vec<Arc<[RacePage]>>> {
     #[derive(Deserialize)]
     struct Id {
         id: String,
@@ -180,7 +201,8 @@ pub async fn latest(database: &Database) -> Result<Vec<RacePage>> {
     let sql = "SELECT id FROM (SELECT id FROM races ORDER BY id DESC LIMIT 10) AS newest
                UNION SELECT race FROM (SELECT race FROM links ORDER BY race DESC LIMIT 10) AS linked";
     let ids: Vec<Id> = database.connect_for_request().await?.select(sql, []).await?;
-    races(database, &Vec::from_iter(ids.into_iter().map(|it| it.id))).await
+    let races = races(&database, &Vec::from_iter(ids.into_iter().map(|it| it.id))).await?;
+    Ok(vec![races.into(); readers.len()])
 }
 
 /// The file of the result that counts, for `skidline verify`.
@@ -203,51 +225,6 @@ pub async fn paper(database: &Database, id: &str, name: &str) -> Result<Option<S
     let mut papers: Vec<Paper> =
         database.connect_for_request().await?.select(sql, [id.into(), name.into()]).await?;
     Ok(papers.pop().map(|it| it.file))
-}
-
-/// What a race's papers say of themselves. Liars can make dozens of long records, so only the results are read whole.
-pub async fn papers(database: &Database, id: &str) -> Result<Vec<KeptPaper>> {
-    #[derive(Deserialize)]
-    struct Row {
-        #[serde(flatten)]
-        paper: Paper,
-        result: Option<String>,
-    }
-    // The fields that the results of all versions have.
-    #[derive(Deserialize)]
-    struct File {
-        statement: String,
-        signatures: BTreeMap<usize, IgnoredAny>,
-    }
-    #[derive(Deserialize)]
-    struct Statement {
-        removed: Vec<Seat>,
-    }
-    let read = |Row { paper: Paper { slot, file, gist, .. }, result }| {
-        let (kind, signers, removed) = match gist {
-            Gist::Result(..) => {
-                let File { statement, signatures } = serde_json::from_str(&file)?;
-                let Statement { removed } = serde_json::from_str(&statement)?;
-                (PaperKind::Result, signatures.into_keys().collect(), removed)
-            }
-            Gist::Record(it) => (PaperKind::Abandonment, vec![it.seat.index()], it.removed),
-            // A record that is kept only for the proof in it.
-            Gist::Proof(_) if file.contains("abandonment") => {
-                (PaperKind::Abandonment, vec![], vec![])
-            }
-            Gist::Proof(_) => (PaperKind::Proof, vec![], vec![]),
-        };
-        let removed = removed.into_iter().map(Seat::index).collect();
-        Ok(KeptPaper { counts: result.as_ref() == Some(&slot), name: slot, kind, signers, removed })
-    };
-    let sql = "SELECT race, slot, gist, result, CASE WHEN length(slot) >= 64 OR length(file) <= $2 THEN file ELSE substr(file, 1, 20) END AS file
-               FROM races JOIN papers ON race = id WHERE id = $1 ORDER BY slot";
-    let rows: Vec<Row> = database
-        .connect_for_request()
-        .await?
-        .select(sql, [id.into(), packed::LONGEST.into()])
-        .await?;
-    rows.into_iter().map(read).collect()
 }
 
 /// Some of the players whose name or key begins with `text`, the best first.

@@ -1,6 +1,7 @@
 //! What a copy does unasked. Every copy tries, so none is special.
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,8 @@ use crate::{League, copies, http, queue, uptime};
 /// The low bits of a key's first two bytes. The keys that differ only from there on are one in 1,024.
 const SLICE: u16 = 63;
 
-pub async fn run(league: Arc<League>) -> Infallible {
+/// `spooled` are the files of calls that the copy found as it started.
+pub async fn run(league: Arc<League>, spooled: Vec<PathBuf>) -> Infallible {
     // Apart, so that none of them waits for a core that another has.
     let mut apart = JoinSet::new();
     apart.spawn(queue::keep_calling(league.clone()));
@@ -26,12 +28,13 @@ pub async fn run(league: Arc<League>) -> Infallible {
     let (league, last_named) = (&*league, Mutex::default());
     tokio::select! {
         ended = apart.join_next() => panic!("a chore has ended: {ended:?}"),
+        never = queue::save_spooled(league, spooled) => never,
         never = every(100, league, "handouts", || league.save_handouts()) => never,
         // By itself too, so that a long round of hearings leaves no gap.
         never = every(1000, league, "uptime", || async { note_uptime(league).await.map(drop) }) => never,
         never = every(1000, league, "hearings", || close_hearings(league)) => never,
         never = every(1000, league, "reviews", || review_hearings(league)) => never,
-        never = every(1000, league, "ladder", || league.ladder.refresh(&league.database, league.settings.boards(unix_ms()))) => never,
+        never = every(1000, league, "ladder", || league.readers.ladder.refresh(&league.database, league.settings.boards(unix_ms()))) => never,
         never = every(1000, league, "builds", || league.read_builds()) => never,
         never = league.database.follow_the_primary(league.public_key()) => never,
         never = every(2000, league, "sweeping", || sweep(league)) => never,
@@ -86,6 +89,7 @@ async fn sweep(league: &League) -> Result<()> {
     league.gate.forget_the_idle();
     league.database.end_the_unread().await?;
     let now = unix_ms();
+    league.copies.busy_pools.forget_the_idle(now);
     sweep_tickets(league, now).await?;
     let Some(mut turn) = league.database.begin_sweeping().await? else { return Ok(()) };
     let sql =

@@ -5,12 +5,13 @@
 
 mod backlog;
 mod roll;
+mod spool;
 mod wards;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use reqwest::header::AUTHORIZATION;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,11 +22,12 @@ use tokio::sync::{Notify, watch};
 
 use crate::Settings;
 use crate::database::json;
-use crate::queue::{Made, Visit};
+use crate::queue::{BusyPools, Made, Pool, Visit};
 use crate::tables::{Nonce, TermId};
 pub use backlog::Backlog;
 use roll::Roll;
 pub use roll::keep_in_touch;
+pub use spool::Spool;
 use wards::Wards;
 
 /// Where copies ask one another.
@@ -40,8 +42,8 @@ pub struct Teamwork {
     /// Where the other copies reach this one [default: --listen, or this machine's address towards the database]
     #[arg(long, value_name = "HOST:PORT")]
     pub copy_address: Option<String>,
-    /// Go on calling races for so long while the database is away. It takes a second copy, which keeps those calls meanwhile.
-    // Players who are already online lose no race to a failover. It is off since a roster then goes out before it is on a disk,
+    /// Go on calling races for so long while the database is away. Those calls are kept by a second copy, and in --data.
+    // Players who are already online lose no race to a failover. It is off since each copy then needs a disk that lasts,
     // and if two copies die at once, one's players wait for this long and a race's length. Turn it on with a database that
     // fails over. See `journal/leases.md`.
     #[arg(long, value_name = "SECONDS", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=300))]
@@ -86,6 +88,7 @@ pub struct Pong {
     is_ready: bool,
     /// It was the asker's heir, and will keep no more for that term.
     has_ended_yours: bool,
+    busy_pools: Vec<Pool>,
 }
 
 #[derive(PartialEq)]
@@ -100,6 +103,8 @@ pub struct Copies {
     pub pass: String,
     pub backlog: Backlog,
     pub wards: Wards,
+    pub spool: Spool,
+    pub busy_pools: BusyPools,
     /// Whether it has an `--outage`.
     pub outlasts: bool,
     key: SecretKey,
@@ -125,6 +130,10 @@ impl Copies {
             pass: Bytes::<16>::of(&key.sign(b"skidline league pass").0).to_string(),
             backlog: Backlog::default(),
             wards: Wards::default(),
+            busy_pools: BusyPools::default(),
+            spool: Spool::open(&settings.data, settings.teamwork.outage > 0).with_context(
+                || format!("--outage needs the folder {}", settings.data.display()),
+            )?,
             outlasts: settings.teamwork.outage > 0,
             key: key.clone(),
             http: http.build()?,

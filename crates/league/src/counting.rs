@@ -10,6 +10,7 @@ mod verdict;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::iter::repeat;
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 
@@ -19,7 +20,7 @@ use skidline_sync::{Abandonment, Bytes, LateProof, PublicKey, RaceResult, Roster
 use tokio::sync::{Mutex as Turns, OwnedSemaphorePermit, Semaphore};
 
 use crate::Settings;
-use crate::batch::{Batcher, By, HELD_AT_MOST, Lane};
+use crate::batch::{Batcher, By, HELD_AT_MOST, Lane, in_turn};
 use crate::database::{Absence, Database, list};
 use crate::leases::{Known, Leases};
 use crate::metrics::Metrics;
@@ -66,6 +67,8 @@ pub struct Counter {
     hearing_ms: i64,
     books: Batcher<Vec<Bytes<8>>, Reached>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
+    /// How many of all those are in hand.
+    bundles: AtomicU64,
     verifiers: Arc<Semaphore>,
     leases: Arc<Leases>,
     absence: Absence,
@@ -103,6 +106,7 @@ impl Counter {
             hearing_ms,
             books: Batcher::new(books, database, metrics, look_at_books),
             desks: Mutex::default(),
+            bundles: AtomicU64::new(0),
             verifiers: Arc::new(Semaphore::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
             )),
@@ -144,7 +148,7 @@ impl Counter {
         Ok(Seated { race, keys, seat, owed: 0, has_result, is_fresh: true })
     }
 
-    /// A race's first copies are filed together. Later ones take turns, so that only those with a new signature are verified.
+    /// Copies are filed together. One that this leaves out is verified and filed by itself, if it has anything new.
     pub async fn take_result(
         self: &Arc<Self>,
         id: &str,
@@ -160,14 +164,16 @@ impl Counter {
                 && race.folio.as_ref().is_some_and(|it| it.votes == Some(votes))
                 && signers.iter().zip(kept).all(|(&its, &kept)| (its - kept).is_empty())
         };
-        let gathered = match seated.has_result {
-            false => self.gather((&desk, &seated), &result, (identity, votes)).await?,
-            true => seated.is_fresh.then(|| seated.race.clone()),
-        };
-        let race = match gathered {
-            Some(race) => race,
-            None => self.look_up(By::Player, id).await?.into(),
-        };
+        let mut race = seated.race.clone();
+        if seated.has_result && !seated.is_fresh {
+            race = self.look_up(By::Player, id).await?.into();
+        }
+        if !has_it_all(&race) {
+            race = match self.gather((&desk, &seated), &result, (identity, votes)).await? {
+                Some(filed) => filed,
+                None => self.look_up(By::Player, id).await?.into(),
+            };
+        }
         if has_it_all(&race) {
             return Ok(receipt(&race, identity));
         }
@@ -308,13 +314,12 @@ impl Counter {
         race: &Race,
         check: impl FnOnce(&Roster) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let (core, roster) = (self.verifiers.clone().acquire_owned().await, race.roster.clone());
+        let (verifiers, roster) = (self.verifiers.clone(), race.roster.clone());
         self.metrics.verified.inc();
-        let work = move || {
-            let _core = core;
+        in_turn(verifiers, move || {
             check(&serde_json::from_str(&roster).or(Err(Refusal::Unavailable))?)
-        };
-        tokio::task::spawn_blocking(work).await.or(Err(Refusal::Unavailable))?
+        })
+        .await?
     }
 
     fn desk(&self, id: &str) -> Arc<Desk> {

@@ -8,6 +8,7 @@ mod errands;
 mod gate;
 mod pages;
 mod peers;
+mod pressure;
 mod spent;
 
 use std::collections::HashMap;
@@ -63,6 +64,8 @@ pub async fn serve(league: Arc<League>, listener: TcpListener, stop: impl Future
     let most = u64::from(league.settings.rate.get()) * CONNECTION_SECONDS;
     let (mut connections, mut open) = (JoinSet::new(), HashMap::<IpAddr, u64>::new());
     let (mut owners, room) = (HashMap::new(), Arc::new(Semaphore::new(room_for_clients(&league))));
+    let (mut watching, its) = (JoinSet::new(), league.clone());
+    watching.spawn(async move { its.gate.pressure.watch().await });
     let (mut stop, draining) = (pin!(stop), watch::Sender::new(()));
     loop {
         // The rest wait their turn in the listener's backlog.
@@ -136,14 +139,16 @@ async fn attend(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let began = Instant::now();
+    let (began, _open) = (Instant::now(), league.gate.pressure.open());
     let route =
         request.extensions().get::<MatchedPath>().map_or("other", MatchedPath::as_str).to_owned();
     // A balancer and a monitor ask for these, by a way of their own.
     if !["/health", "/ready", "/metrics"].contains(&&*route) {
         league.door.knock();
     }
-    let mut response = match league.gate.pace(peer, &request) {
+    let is_a_reader = request.method() == Method::GET && cache::is_a_page(request.uri().path());
+    let shed = is_a_reader.then(|| league.gate.sheds()).flatten().map(Refusal::Crowded);
+    let mut response = match shed.map_or_else(|| league.gate.pace(peer, &request), Err) {
         Ok(client) => {
             request.extensions_mut().insert(client);
             next.run(request).await
@@ -156,8 +161,9 @@ async fn attend(
     response.headers_mut().insert(header::CONTENT_SECURITY_POLICY, policy);
     response.headers_mut().insert(COPY_HEADER, name_of(league.copies.name));
     if response.status() == StatusCode::SERVICE_UNAVAILABLE {
-        let seconds = league.database.absence.ask_again_in();
-        response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
+        // An entry may need no database.
+        let seconds = if route == "/v1/queue" { 1 } else { league.database.absence.ask_again_in() };
+        response.headers_mut().entry(header::RETRY_AFTER).or_insert(seconds.into());
     }
     league.metrics.answered(route, response.status().as_u16(), began.elapsed());
     response

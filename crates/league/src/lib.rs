@@ -31,7 +31,7 @@ mod uptime;
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use skidline_sync::{PublicKey, SecretKey};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
@@ -64,7 +64,7 @@ pub struct League {
     leases: Arc<Leases>,
     queue: Queue,
     counter: Arc<Counter>,
-    ladder: board::Ladder,
+    readers: board::Readers,
     /// The latest, by their text. A race's seats all get the same.
     receipts: quick_cache::sync::Cache<String, skidline_league_client::Signed>,
 }
@@ -103,7 +103,7 @@ impl League {
             accounts: Accounts::new(settings.accounts.clone())?,
             queue: Queue::new(&database, &metrics),
             counter: Arc::new(Counter::new(&settings, &leases, &database, &metrics)),
-            ladder: board::Ladder::default(),
+            readers: board::Readers::new(&database, &metrics),
             receipts: quick_cache::sync::Cache::new(http::RECEIPTS_KEPT),
             copies,
             leases,
@@ -133,10 +133,11 @@ impl League {
         listener: TcpListener,
         stop: impl Future<Output = ()>,
     ) -> Result<()> {
+        let spooled = self.copies.spool.left().context("can't read the calls in --data")?;
         let league = Arc::new(self);
         league.join_the_copies(listener.local_addr()?).await;
         let mut chores = JoinSet::new();
-        chores.spawn_on(chores::run(league.clone()), batch::BACK_ROOM.handle());
+        chores.spawn_on(chores::run(league.clone(), spooled), batch::BACK_ROOM.handle());
         let (stopping, stopped) = oneshot::channel::<()>();
         let serving = http::serve(league.clone(), listener, async { _ = stopped.await });
         let leaving = async {

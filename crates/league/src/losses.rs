@@ -13,7 +13,7 @@ use skidline_sync::Seats;
 use skidline_terminal::warn;
 
 use crate::counting::Gist;
-use crate::database::list;
+use crate::database::{Database, list};
 use crate::tables::Race;
 use crate::{League, archive};
 
@@ -39,10 +39,9 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
     let lost = receipts.iter().filter(|(receipt, signed)| !is_kept(receipt) && is_ours(signed));
     let mut lost = BTreeSet::from_iter(lost.map(|(it, _)| it.race.clone()));
     if !lost.is_empty() {
-        let sql = "UPDATE races SET lost = $2 WHERE id IN LIST($1) RETURNING id";
-        let found: Vec<Value> = connection.select(sql, [list(&lost), Race::LOST.into()]).await?;
-        let horizon = archive::horizon(&mut connection).await?;
-        lost.retain(|race| *race >= horizon || found.iter().any(|it| it["id"] == **race));
+        let sql = "UPDATE races SET lost = $2 WHERE id IN LIST($1)";
+        connection.run(sql, [list(&lost), Race::LOST.into()]).await?;
+        lost = &lost - &archive::among(&mut connection, &lost).await?;
     }
     lost.iter().for_each(|race| tell(league, "a confirmed paper", race));
     Ok(Vec::from_iter(lost))
@@ -50,16 +49,30 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
 
 /// Takes back the race of a call that the league has signed, if it lacks it. Says whether it now has it, and has not archived it.
 pub async fn recall(league: &League, call: &Call) -> Result<bool> {
-    let mut transaction = league.database.begin().await?;
-    let race = [Race { lost: Race::LOST, ..Race::called(call, unix_ms()) }];
-    if !transaction.insert::<_, Value>(&race, "NOTHING RETURNING id").await?.is_empty() {
-        if race[0].id < archive::horizon(&mut transaction).await? {
-            return Ok(false);
-        }
-        tell(league, "the roster", call.roster.race());
+    let race = Race { lost: Race::LOST, ..Race::called(call, unix_ms()) };
+    let Back { new, archived } = put_back(&league.database, &[race]).await?;
+    new.iter().for_each(|race| tell(league, "the roster", race));
+    Ok(archived.is_empty())
+}
+
+pub struct Back {
+    new: BTreeSet<String>,
+    archived: BTreeSet<String>,
+}
+
+/// Saves those of `races` that the database lacks, and has not archived.
+pub async fn put_back(database: &Database, races: &[Race]) -> Result<Back> {
+    #[derive(Deserialize)]
+    struct Id {
+        id: String,
     }
+    let mut transaction = database.begin().await?;
+    let new: Vec<Id> = transaction.insert(races, "NOTHING RETURNING id").await?;
+    let new = BTreeSet::from_iter(new.into_iter().map(|it| it.id));
+    let archived = archive::among(&mut transaction, &new).await?;
+    transaction.run("DELETE FROM races WHERE id IN LIST($1)", [list(&archived)]).await?;
     transaction.vouch().await?;
-    transaction.commit().await.map(|()| true)
+    transaction.commit().await.map(|()| Back { new: &new - &archived, archived })
 }
 
 #[derive(Deserialize)]

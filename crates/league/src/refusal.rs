@@ -65,6 +65,8 @@ pub enum Refusal {
     TooMany,
     #[error("it can't do that just now: try again")]
     Unavailable,
+    #[error("it is too busy just now: try again in {0} s")]
+    Crowded(u64),
 }
 
 impl Refusal {
@@ -93,7 +95,9 @@ impl Refusal {
             Refusal::TooLarge(_) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Refusal::Invalid(_) => (StatusCode::UNPROCESSABLE_ENTITY, "invalid"),
             Refusal::TooMany => (StatusCode::TOO_MANY_REQUESTS, "too_many"),
-            Refusal::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            Refusal::Unavailable | Refusal::Crowded(_) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
+            }
         }
     }
 
@@ -105,11 +109,10 @@ impl Refusal {
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let (status, error) = self.status();
-        let hint = match status {
-            StatusCode::UNAUTHORIZED => Some([(header::WWW_AUTHENTICATE, "Skidline")]),
-            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                Some([(header::RETRY_AFTER, "1")])
-            }
+        let hint = match (&self, status) {
+            (Refusal::Crowded(seconds), _) => Some([(header::RETRY_AFTER, seconds.to_string())]),
+            (_, StatusCode::UNAUTHORIZED) => Some([(header::WWW_AUTHENTICATE, "Skidline".into())]),
+            (_, StatusCode::TOO_MANY_REQUESTS) => Some([(header::RETRY_AFTER, "1".into())]),
             _ => None,
         };
         (status, hint, Json(Problem { error: error.into(), message: self.to_string() }))

@@ -13,8 +13,8 @@ use skidline_sync::{Bytes, Life, PublicKey, Seats};
 use crate::counting::Gist;
 use crate::database::{Table, json, list};
 use crate::rating::{Change, Fate, Form, Note};
-use columns::{flag, nested, packed_json};
 pub use columns::{joined, packed};
+use columns::{nested, packed_json};
 
 macro_rules! table {
     ($row:ty, $name:literal, $key:literal, $($rest:ident)* $(; bytes: $($bytes:ident)*)?) => {
@@ -344,19 +344,26 @@ pub struct Stub {
 }
 table!(Stub, "tickets", "key", holder turn calls life race seat signed_at held_until expires lives; bytes: key lives);
 
-/// These seats were given their call in time for the start, or have said that they gave up on the race. A race may have several of each.
+/// What is known of some seats and their call. A race may have several of each kind.
 #[derive(Serialize, Deserialize)]
 pub struct Handout {
     pub race: String,
-    #[serde(with = "flag")]
-    pub gave_up: bool,
+    /// One of the constants below.
+    pub kind: u8,
     pub seats: Seats,
 }
-table!(Handout, "handouts", "race, gave_up, seats",);
+table!(Handout, "handouts", "race, kind, seats",);
 
 impl Handout {
-    pub fn seats(all: &[Handout], race: &str, gave_up: bool) -> Seats {
-        let its = all.iter().filter(|it| it.race == race && it.gave_up == gave_up);
+    /// They were given it in time for the start.
+    pub const TOLD: u8 = 0;
+    /// They have said that they gave up on the race.
+    pub const GAVE_UP: u8 = 1;
+    /// The copy that made it did not give it to them in time, and knows of no other that could have.
+    pub const UNTOLD: u8 = 2;
+
+    pub fn seats(all: &[Handout], race: &str, kind: u8) -> Seats {
+        let its = all.iter().filter(|it| it.race == race && it.kind == kind);
         its.fold(Seats::NONE, |seats, it| seats | it.seats)
     }
 }
@@ -375,3 +382,19 @@ pub struct Nonce {
     pub id: Bytes<16>,
 }
 table!(Nonce, "nonces", "time, id", ; bytes: id);
+
+/// The names of some races that were archived together, and that all begin with `moment`, which lasts for a quarter of a second.
+#[derive(Serialize, Deserialize)]
+pub struct Archived {
+    pub moment: String,
+    pub first: String,
+    /// The rest of each name.
+    #[serde(with = "joined")]
+    pub races: Vec<Bytes<9>>,
+}
+table!(Archived, "archived", "moment, first", races; bytes: races);
+
+impl Archived {
+    /// The hex digits of a moment.
+    pub const MOMENT: usize = 9;
+}

@@ -121,7 +121,8 @@ impl Copies {
             _ => {}
         }
         let has_ended_yours = term.is_some_and(|it| self.wards.handle_ping(it, saved));
-        Pong { term: roll.own.as_ref().map(|it| it.id), is_ready, has_ended_yours }
+        let busy_pools = self.busy_pools.own(unix_ms());
+        Pong { term: roll.own.as_ref().map(|it| it.id), is_ready, has_ended_yours, busy_pools }
     }
 
     /// Shows the requests how things stand.
@@ -378,6 +379,7 @@ impl League {
             if let Some(term) = term.filter(|_| pong.as_ref().is_ok_and(|it| it.has_ended_yours)) {
                 self.resign_from(term);
             }
+            pong.iter().for_each(|it| copies.busy_pools.hear(&it.busy_pools, unix_ms()));
             if let Some(other) = copies.roll().others.get_mut(&its_term) {
                 other.handle(pong);
             }

@@ -1,9 +1,10 @@
 //! A race's seats hand in its result at about the same time, each with other signatures. Those are joined, and then verified and
-//! filed as one.
+//! filed as one. Those that come too late for that are the next bundle, so a league that is slow makes no more filings than one that is quick.
 //!
 //! A copy with an `--outage` also keeps what the database can't take, and files it once that is back. Its players may queue meanwhile.
 
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -14,12 +15,11 @@ use tokio::time::{sleep, timeout};
 
 use super::ledger::Motion;
 use super::{Counter, Desk, Gist, Seated, copies, verdict};
+use crate::batch::{BACK_ROOM, By};
 use crate::rating::Note;
 use crate::refusal::Refusal;
 use crate::tables::{Paper, Race};
 
-/// How long the first copy waits for the rest, unless every signature has come.
-const GATHERING: Duration = Duration::from_millis(80);
 /// How long its players wait for a filing, and so for their new ratings, before they may queue without those.
 const PATIENCE: Duration = Duration::from_millis(200);
 /// Only liars make a longer log, and it would take long to join.
@@ -31,6 +31,11 @@ pub const CATCHING_UP: usize = 600;
 /// How often one is tried with the database there. Its players hand it in again in any case.
 const TRIES: usize = 5;
 
+/// How long the first copy waits for the rest, unless every signature has come. The more `bundles` are in hand, the further apart they come.
+fn gathering(bundles: u64) -> Duration {
+    Duration::from_millis((80 + 2 * bundles).min(2000))
+}
+
 /// Copies of one result that differ only in their signatures.
 pub struct Bundle {
     id: (Bytes<32>, Bytes<16>),
@@ -38,6 +43,8 @@ pub struct Bundle {
     copies: Mutex<Option<Vec<(usize, RaceResult)>>>,
     is_whole: Notify,
     outcome: watch::Sender<Option<Outcome>>,
+    /// Whose signatures its copies have between them, as [`copies::signers`] gives them.
+    signers: Mutex<Vec<Seats>>,
 }
 
 #[derive(Clone)]
@@ -54,19 +61,22 @@ impl Bundle {
         self.copies.lock().expect("nothing panics while it is held")
     }
 
-    fn add(&self, by: usize, copy: &RaceResult, seats: usize) {
-        let mut copies = self.copies();
-        let Some(copies) = copies.as_mut().filter(|it| it.iter().all(|it| it.0 != by)) else {
-            return;
+    /// Says whether the copy is now part of it, or adds nothing to it.
+    fn add(&self, by: usize, copy: &RaceResult, seats: usize) -> bool {
+        let (mut copies, its) = (self.copies(), copies::signers(copy));
+        let signers = &mut *self.signers.lock().expect("nothing panics while it is held");
+        signers.resize(its.len(), Seats::NONE);
+        let Some(copies) = copies.as_mut() else {
+            return signers.iter().zip(its).all(|(&all, its)| (its - all).is_empty());
         };
-        copies.push((by, copy.clone()));
-        let mut signed = vec![Seats::NONE; copy.log.len() + 1];
-        for (_, copy) in copies.iter() {
-            signed.iter_mut().zip(copies::signers(copy)).for_each(|(all, its)| *all = *all | its);
+        if copies.iter().all(|it| it.0 != by) {
+            copies.push((by, copy.clone()));
+            signers.iter_mut().zip(its).for_each(|(all, its)| *all = *all | its);
         }
-        if copies.len() == seats || signed.iter().all(|it| it.len() == seats) {
+        if copies.len() == seats || signers.iter().all(|it| it.len() == seats) {
             self.is_whole.notify_one();
         }
+        true
     }
 }
 
@@ -83,47 +93,75 @@ impl Counter {
         }
         let mut outcome = {
             let mut bundles = desk.bundles.lock().expect("nothing panics while it is held");
-            if bundles.iter().all(|it| it.id != id) {
+            let add = |it: &&Arc<Bundle>| it.add(seated.seat, result, seated.keys.len());
+            let mut alike = bundles.iter().filter(|it| it.id == id);
+            let before = alike.clone().next_back().map(|it| it.outcome.subscribe());
+            match alike.find(add) {
+                Some(bundle) => bundle.outcome.subscribe(),
                 // Each seat can make up any number.
-                if bundles.len() >= 2 * seated.keys.len() {
-                    return Ok(None);
+                None if bundles.len() >= 2 * seated.keys.len() => return Ok(None),
+                None if before.as_ref().is_some_and(|it| it.borrow().is_some()) => {
+                    return Err(self.filings.turn_away(By::Player));
                 }
-                let (is_whole, outcome) = Default::default();
-                let bundle = Arc::new(Bundle {
-                    id,
-                    copies: Mutex::new(Some(Vec::new())),
-                    is_whole,
-                    outcome,
-                });
-                bundles.push(bundle.clone());
-                tokio::spawn(self.clone().see_through(desk.clone(), bundle, seated.clone()));
+                None => {
+                    let (is_whole, outcome, signers) = Default::default();
+                    let copies = Mutex::new(Some(Vec::new()));
+                    let bundle = Arc::new(Bundle { id, copies, is_whole, outcome, signers });
+                    add(&&bundle);
+                    bundles.push(bundle.clone());
+                    let outcome = bundle.outcome.subscribe();
+                    BACK_ROOM.spawn(self.clone().see_through(
+                        desk.clone(),
+                        (before, bundle),
+                        seated.clone(),
+                    ));
+                    outcome
+                }
             }
-            let bundle = bundles.iter().find(|it| it.id == id).expect("it is there by now");
-            bundle.add(seated.seat, result, seated.keys.len());
-            bundle.outcome.subscribe()
         };
         let outcome = outcome.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
         match outcome.unwrap_or(Outcome::Refused) {
             Outcome::Filed(race) => Ok(Some(race)),
             Outcome::Refused => Ok(None),
-            Outcome::Unavailable => Err(self.filings.turn_away(crate::batch::By::Player)),
+            Outcome::Unavailable => Err(self.filings.turn_away(By::Player)),
         }
     }
 
-    /// It goes on though its players hang up.
-    async fn see_through(self: Arc<Self>, desk: Arc<Desk>, bundle: Arc<Bundle>, seated: Seated) {
-        let _or_it_goes_as_it_is = timeout(GATHERING, bundle.is_whole.notified()).await;
-        let copies = bundle.copies().take().unwrap_or_default();
-        let outcome = match self.verify_together(&seated.race, copies).await {
-            None => Outcome::Refused,
-            Some((by, paper)) => {
-                Box::pin(self.file_bundle(&bundle, &seated, by, paper.into())).await
+    /// It goes on though its players hang up. It stays open for as long as the bundle `before` it is being filed.
+    async fn see_through(
+        self: Arc<Self>,
+        desk: Arc<Desk>,
+        (before, bundle): (Option<watch::Receiver<Option<Outcome>>>, Arc<Bundle>),
+        seated: Seated,
+    ) {
+        let mut is_in_an_outage = false;
+        self.bundles.fetch_add(1, Relaxed);
+        match before {
+            Some(mut before) => {
+                let outcome = before.wait_for(Option::is_some).await;
+                is_in_an_outage = outcome.is_ok_and(|it| matches!(*it, Some(Outcome::Unavailable)));
             }
+            None if seated.has_result => {}
+            None => {
+                _ = timeout(gathering(self.bundles.load(Relaxed)), bundle.is_whole.notified()).await
+            }
+        }
+        let copies = bundle.copies().take().unwrap_or_default();
+        let outcome = async {
+            if is_in_an_outage {
+                return Outcome::Unavailable;
+            }
+            let Some((by, paper)) = self.verify_together(&seated.race, copies).await else {
+                return Outcome::Refused;
+            };
+            Box::pin(self.file_bundle(&bundle, &seated, by, paper.into())).await
         };
+        let outcome = outcome.await;
+        self.bundles.fetch_sub(1, Relaxed);
         desk.bundles
             .lock()
             .expect("nothing panics while it is held")
-            .retain(|it| it.id != bundle.id);
+            .retain(|it| !Arc::ptr_eq(it, &bundle));
         bundle.outcome.send_replace(Some(outcome));
     }
 
@@ -209,3 +247,6 @@ impl Counter {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

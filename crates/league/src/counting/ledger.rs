@@ -166,10 +166,8 @@ pub async fn file(
         names.extend(player.iter().filter(|it| it.name != name).map(Name::of));
         rated.extend(player);
     }
-    transaction.put(&rated).await?;
-    transaction.insert::<_, Value>(&names, "NOTHING").await?;
-    transaction.put(&papers).await?;
-    transaction.put(&placings).await?;
+    let writes = transaction.writes().put(&rated)?.insert(&names, "NOTHING")?;
+    transaction.write_all(writes.put(&papers)?.put(&placings)?).await?;
     // Last, since this copy's other filings wait from here to the commit.
     let turn = match cases.values().any(Case::is_to_save) {
         true => Some(book.turn(&mut transaction).await?),
@@ -298,7 +296,7 @@ async fn read_handouts(
             transaction.select("SELECT * FROM handouts WHERE race IN LIST($1)", races).await?;
         for Case { race, told, .. } in cases {
             let here = room.race(&race.id).map_or(Seats::NONE, |it| it.told);
-            *told = here | Handout::seats(&all, &race.id, false);
+            *told = here | Handout::seats(&all, &race.id, Handout::TOLD);
         }
     }
     Ok(())

@@ -11,12 +11,25 @@ use sqlx::{Column, Row, ValueRef};
 
 use super::{Table, json};
 
-pub fn columns<T: Table>() -> impl Iterator<Item = &'static str> {
+fn columns<T: Table>() -> impl Iterator<Item = &'static str> {
     T::KEY.split(", ").chain(T::REST.iter().copied())
 }
 
-/// A query that gives `rows`, and its parameter, which is their JSON.
-pub fn for_sqlite<T: Table>(rows: &[T]) -> (String, Vec<Value>) {
+pub fn names<T: Table>() -> String {
+    Vec::from_iter(columns::<T>()).join(", ")
+}
+
+/// A query that gives `rows`, and its parameters. PostgreSQL's are numbered after so many `before` them.
+pub fn source<T: Table>(
+    rows: &[T],
+    is_sqlite: bool,
+    before: usize,
+) -> Result<(String, Vec<Value>)> {
+    if is_sqlite { Ok(for_sqlite(rows)) } else { for_postgres(rows, before) }
+}
+
+/// Its parameter is their JSON.
+fn for_sqlite<T: Table>(rows: &[T]) -> (String, Vec<Value>) {
     let field = |it| match T::BYTES.contains(&it) {
         true => format!("unhex(value->>'{it}')"),
         false => format!("value->>'{it}'"),
@@ -25,8 +38,8 @@ pub fn for_sqlite<T: Table>(rows: &[T]) -> (String, Vec<Value>) {
     (format!("SELECT {fields} FROM json_each($1) WHERE true"), vec![json(rows).into()])
 }
 
-/// The same with an array for each column, since JSON would be a quarter of what a row costs PostgreSQL.
-pub fn for_postgres<T: Table>(rows: &[T]) -> Result<(String, Vec<Value>)> {
+/// It has an array for each column, since JSON would be a quarter of what a row costs PostgreSQL.
+fn for_postgres<T: Table>(rows: &[T], before: usize) -> Result<(String, Vec<Value>)> {
     let rows = rows.iter().map(serde_json::to_value).collect::<Result<Vec<_>, _>>()?;
     let column = |(at, name): (usize, &str)| {
         let values = rows.iter().map(|row| &row[name]);
@@ -38,7 +51,8 @@ pub fn for_postgres<T: Table>(rows: &[T]) -> Result<(String, Vec<Value>)> {
         };
         (field, array(values).into())
     };
-    let (fields, arrays): (Vec<_>, Vec<Value>) = (1..).zip(columns::<T>()).map(column).unzip();
+    let (fields, arrays): (Vec<_>, Vec<Value>) =
+        (before + 1..).zip(columns::<T>()).map(column).unzip();
     Ok((format!("SELECT {}", fields.join(", ")), arrays))
 }
 

@@ -332,8 +332,11 @@ pub async fn leaderboard(
     let cursor =
         |text: String| Cursor::read(&text).ok_or(Refusal::malformed("`after` is no page's `next`"));
     let (after, limit) =
-        (paging.after.map(cursor).transpose()?, paging.limit.unwrap_or(50).clamp(1, 1000));
+        (paging.after.map(cursor).transpose()?, paging.limit.unwrap_or(board::PAGE).clamp(1, 1000));
     let board = which.board(&league).await?;
+    if after.is_none() && limit == board::PAGE {
+        return league.readers.top(board).await.map(Json);
+    }
     league.fetch(board::leaderboard(&league.database, &board, after, limit)).await.map(Json)
 }
 
@@ -347,11 +350,7 @@ pub async fn player(
 ) -> Result<Json<PlayerPage>, Refusal> {
     let key = key.parse().or(Err(Refusal::Unknown("player")))?;
     let board = which.board(&league).await?;
-    league
-        .fetch(board::player(&league.database, &league.ladder, &board, &key))
-        .await?
-        .map(Json)
-        .ok_or(Refusal::Unknown("player"))
+    league.readers.player(board, key).await?.map(Json).ok_or(Refusal::Unknown("player"))
 }
 
 /// A race's roster, what it did to each player, and where to watch it.
@@ -362,7 +361,7 @@ pub async fn race(
     Path(race): Path<String>,
 ) -> Result<Json<RacePage>, Refusal> {
     let (race, if_absent) = (race_id(race.clone())?, league.counter.if_absent(&race));
-    league.fetch(board::races(&league.database, &[race])).await?.pop().map(Json).ok_or(if_absent)
+    league.readers.race(race).await?.map(Json).ok_or(if_absent)
 }
 
 /// The result that was counted, for `skidline verify`.
@@ -388,7 +387,7 @@ pub async fn papers(
     State(league): Shared,
     Path(race): Path<String>,
 ) -> Result<Json<Vec<KeptPaper>>, Refusal> {
-    league.fetch(board::papers(&league.database, &race_id(race)?)).await.map(Json)
+    league.readers.papers(race_id(race)?).await.map(Json)
 }
 
 /// The file of one of those.

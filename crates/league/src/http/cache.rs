@@ -55,12 +55,15 @@ impl Default for Pages {
     }
 }
 
+pub fn is_a_page(path: &str) -> bool {
+    path == "/" || PAGES.iter().any(|it| path.starts_with(it))
+}
+
 /// Those who ask for one page at once share one read.
 pub async fn serve(State(pages): State<Arc<Pages>>, request: Request, next: Next) -> Response {
     let path = request.uri().path();
-    let is_a_page = path == "/" || PAGES.iter().any(|it| path.starts_with(it));
     let is_a_check = path.starts_with("/v1/recent-books/");
-    let is_kept = || is_a_check || is_a_page && pages.fresh.check().is_err();
+    let is_kept = || is_a_check || is_a_page(path) && pages.fresh.check().is_err();
     if request.method() != Method::GET || !is_kept() {
         return next.run(request).await;
     }

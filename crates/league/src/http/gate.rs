@@ -17,10 +17,12 @@ use skidline_sync::PublicKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::bodies::{Arriving, SlowLane};
+use super::pressure::Pressure;
 use super::spent::{Spent, Use};
 use crate::batch::{Batcher, By, Lane};
 use crate::copies::{self, Ask, Copies};
 use crate::database::{Database, Servers};
+use crate::leases::Room;
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 use crate::tables::Nonce;
@@ -42,8 +44,8 @@ const BYTES_PER_REQUEST: u64 = 8 << 10;
 const REQUESTS_PER_READ: u64 = 3;
 /// So many seconds' worth may come at once.
 const BURST: NonZeroU32 = NonZeroU32::new(4).unwrap();
-/// The papers that a copy works on at once, which is about two seconds' worth. More would only make each of them late.
-const MOST_PAPERS: usize = 8000;
+/// The papers that a copy works on at once, which is about four seconds' worth. More would only make each of them late.
+pub const MOST_PAPERS: usize = 24_000;
 
 pub struct Gate {
     league: PublicKey,
@@ -52,6 +54,7 @@ pub struct Gate {
     longest_paper: usize,
     addresses: DefaultKeyedRateLimiter<IpAddr>,
     keys: DefaultKeyedRateLimiter<PublicKey>,
+    pub pressure: Pressure,
     copies: Arc<Copies>,
     /// The nonces of the requests that name this copy.
     pub spent: Spent,
@@ -83,9 +86,10 @@ impl Gate {
             longest_paper: LONGEST_PAPER + PAPER_PER_SECOND * settings.longest_race() as usize,
             addresses: RateLimiter::keyed(quota(settings.rate)),
             keys: RateLimiter::keyed(quota(per_key)),
+            pressure: Pressure::default(),
             copies: copies.clone(),
             spent: Spent::default(),
-            nonces: Batcher::new(lane, database, metrics, spend),
+            nonces: Batcher::wide(2, lane, database, metrics, spend),
             slow: SlowLane::default(),
             papers: Arc::new(Semaphore::new(MOST_PAPERS)),
             opened: Instant::now(),
@@ -112,6 +116,11 @@ impl Gate {
         matches!(self.addresses.check_key_n(&from, cost), Ok(Ok(())))
             .then_some(from)
             .ok_or(Refusal::TooMany)
+    }
+
+    /// For how many seconds it turns away an entry or a reader, if it does.
+    pub fn sheds(&self) -> Option<u64> {
+        self.pressure.refuses(MOST_PAPERS - self.papers.available_permits())
     }
 
     /// Spends a nonce, as every signed request must.
@@ -147,6 +156,7 @@ impl Gate {
     async fn authenticate<const IS_LONG: bool>(
         &self,
         request: Request,
+        room: &Room,
     ) -> Result<ByPlayer<IS_LONG>, Refusal> {
         let longest = if IS_LONG { self.longest_paper } else { LONGEST_MESSAGE };
         let (head, body) = request.into_parts();
@@ -165,17 +175,21 @@ impl Gate {
         };
         let credentials = credentials.ok_or(Refusal::Unsigned)?;
         let Credentials { key, time, .. } = credentials;
+        self.pressure.handle_age(unix_ms().saturating_sub(time));
         // The signature is most of what a request costs, so one that can't be served goes before that.
-        if used_early.is_none() && credentials.copy.is_none() {
-            if self.nonces.is_swamped() {
-                return Err(self.servers.turn_away());
-            }
-            // Newcomers go first, and before any paper has to. So they make no outage.
-            let is_pressed =
-                self.nonces.is_pressed() || self.papers.available_permits() < MOST_PAPERS / 2;
-            if is_pressed && !IS_LONG && !body.windows(6).any(|it| it == br#""file""#) {
-                return Err(Refusal::Unavailable);
-            }
+        let is_a_newcomer = used_early.is_none() && credentials.copy.is_none();
+        if is_a_newcomer && self.nonces.is_swamped() {
+            return Err(self.servers.turn_away());
+        }
+        // Entries go before any paper has to, and so make no outage. Only its own copy knows whether a key is in the queue, or called.
+        if (&head.method, head.uri.path()) == (&Method::POST, "/v1/queue")
+            && credentials.copy.is_none_or(|it| it == self.copies.name)
+            && let Some(seconds) =
+                self.sheds().or((is_a_newcomer && self.nonces.is_pressed()).then_some(1))
+            && !body.windows(6).any(|it| it == br#""file""#)
+            && !room.is_queueing(&key)
+        {
+            return Err(Refusal::Crowded(seconds));
         }
         let place = IS_LONG.then(|| self.papers.clone().try_acquire_owned());
         let _place = place.transpose().map_err(|_| self.servers.turn_away())?;
@@ -270,6 +284,6 @@ impl<const IS_LONG: bool> FromRequest<Arc<League>> for ByPlayer<IS_LONG> {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, league: &Arc<League>) -> Result<Self, Refusal> {
-        league.gate.authenticate(request).await
+        league.gate.authenticate(request, &league.leases.room).await
     }
 }

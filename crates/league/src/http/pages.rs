@@ -49,7 +49,7 @@ async fn front(league: Shared, which: Query<api::Which>, paging: Query<api::Pagi
     };
     let body = async {
         let shown = which.board(&league).await?;
-        let races = league.fetch(board::latest(&league.database)).await?;
+        let races = league.readers.latest().await?;
         let Json(Leaderboard { players, next }) =
             api::leaderboard(league.clone(), which, paging).await?;
         Ok(html! {
@@ -62,7 +62,7 @@ async fn front(league: Shared, which: Query<api::Which>, paging: Query<api::Pagi
                 h2 { "Latest races" }
                 table {
                     tr { th { "Race" } th { "State" } th.wide { "When" } th { "Watch" } }
-                    @for it in &races { tr {
+                    @for it in &*races { tr {
                         td { (race_link("", it.roster.race())) " " small.wide { (it.names.len()) " players" @if it.board.mode != shown.mode { ", " (it.board.mode) } } }
                         td { (state(it)) }
                         td.wide { (ago(it.since)) }

@@ -14,8 +14,8 @@ use tokio::sync::oneshot;
 use super::Taken;
 use super::claims::LEASE_MS;
 use crate::http::NONCES_KEPT_MS;
-use crate::queue::{CALL_KEPT_MS, Made, Ticket};
-use crate::tables::{Face, Player, Race, Stub, TermId, face};
+use crate::queue::{CALL_KEPT_MS, Made, START_WITHIN_MS, Ticket};
+use crate::tables::{Face, Handout, Player, Race, Stub, TermId, face};
 
 /// How often each guest and race is looked at, and for how long it is kept once nothing needs it.
 const KEPT: Duration = Duration::from_secs(60);
@@ -35,8 +35,10 @@ struct State {
     races: HashMap<String, Known>,
     /// The calls that may still be fetched, oldest first.
     calls: VecDeque<(Instant, Arc<Signed>)>,
-    /// The seats that have been given their call, which the database has yet to be told.
-    handouts: BTreeMap<String, Seats>,
+    /// The races whose calls may still be fetched in time for the start, oldest first.
+    starting: VecDeque<String>,
+    /// By their race and kind, those that the database has yet to be told.
+    handouts: BTreeMap<(String, u8), Seats>,
     /// What is to be looked at, and since when.
     rounds: VecDeque<(Instant, Kept)>,
     /// The number of the last batch of the backlog that the database has.
@@ -173,6 +175,15 @@ impl State {
         Some(Parting { signed_at: guest.stub.signed_at, place })
     }
 
+    /// Of each race from before `too_late`. Any copy can then tell that too few came, though this one has died.
+    fn note_the_untold(&mut self, too_late: &str) {
+        while let Some(id) = self.starting.pop_front_if(|it| it.as_str() < too_late) {
+            let Some(race) = self.races.get(&id) else { continue };
+            let untold = Seats::first(race.keys.len()) - race.told - race.may_know;
+            self.handouts.extend((!untold.is_empty()).then_some(((id, Handout::UNTOLD), untold)));
+        }
+    }
+
     /// Gives it back its ticket, unless that was `doubted`. It must then take its lease anew.
     fn call_off(&mut self, key: &PublicKey, is_doubted: bool) {
         let Some(guest) = self.guests.get_mut(key) else { return };
@@ -198,6 +209,16 @@ impl Room {
 
     pub fn has(&self, key: &PublicKey) -> bool {
         self.lock().guests.contains_key(key)
+    }
+
+    /// Whether it waits, or has a call that may still be fetched.
+    pub fn is_queueing(&self, key: &PublicKey) -> bool {
+        let state = self.lock();
+        let guest = state.guests.get(key);
+        state.waiting.contains_key(key)
+            || guest.is_some_and(|it| {
+                it.calling.is_some() || it.call.strong_count() > 0 && it.stub.held_until > 0
+            })
     }
 
     /// None while the key is pinned or unsettled, or this copy has no term.
@@ -302,7 +323,7 @@ impl Room {
         let Some(Stub { race, seat, .. }) = guests.get(key).map(|it| &it.stub) else { return };
         if let Some(seat) = Seat::new(*seat).filter(|_| race.as_str() > lately) {
             races.get_mut(race).into_iter().for_each(|it| it.told.insert(seat));
-            handouts.entry(race.clone()).or_default().insert(seat);
+            handouts.entry((race.clone(), Handout::TOLD)).or_default().insert(seat);
         }
     }
 
@@ -376,6 +397,7 @@ impl Room {
             }
             let (has_result, told, may_know) = Default::default();
             state.calls.push_back((Instant::now(), call));
+            state.starting.push_back(race.id.clone());
             state.rounds.push_back((Instant::now(), Kept::Race(race.id.clone())));
             state
                 .races
@@ -435,15 +457,16 @@ impl Room {
     }
 
     /// Up to so many races. Give them back if they can't be saved.
-    pub fn take_handouts(&self, races: usize) -> Vec<(String, Seats)> {
+    pub fn take_handouts(&self, races: usize) -> Vec<Handout> {
         let handouts = &mut self.lock().handouts;
-        std::iter::from_fn(|| handouts.pop_first()).take(races).collect()
+        let row = |((race, kind), seats)| Handout { race, kind, seats };
+        std::iter::from_fn(|| handouts.pop_first()).take(races).map(row).collect()
     }
 
-    pub fn return_handouts(&self, unsaved: Vec<(String, Seats)>) {
+    pub fn return_handouts(&self, unsaved: Vec<Handout>) {
         let handouts = &mut self.lock().handouts;
-        for (race, seats) in unsaved {
-            let all = handouts.entry(race).or_default();
+        for Handout { race, kind, seats } in unsaved {
+            let all = handouts.entry((race, kind)).or_default();
             *all = *all | seats;
         }
     }
@@ -454,6 +477,7 @@ impl Room {
         let (state, now, kept_ms) = (&mut *self.lock(), unix_ms(), KEPT.as_millis() as i64);
         let fetched_for = Duration::from_millis(CALL_KEPT_MS as u64);
         while state.calls.pop_front_if(|it| it.0.elapsed() > fetched_for).is_some() {}
+        state.note_the_untold(&Race::id_at(now - START_WITHIN_MS - 1000));
         for _ in 0..AT_A_TIME {
             let Some((_, kept)) = state.rounds.pop_front_if(|it| it.0.elapsed() > KEPT) else {
                 break;

@@ -1,5 +1,6 @@
-//! From tickets to signed rosters. Nobody is told of one before the database has it, or else this copy's heir.
+//! From tickets to signed rosters. Nobody is told of one before the database has it, or else both this copy's heir and its disk.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,12 +11,14 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use skidline_league_client::{Board, Call, Entrant, Mode, Signed, unix_ms};
 use skidline_net::fresh_life;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::matching::{Rules, group};
-use super::{Ticket, saving};
-use crate::copies::Ask;
+use super::{Pool, Ticket, saving};
+use crate::copies::{Ask, Spool};
+use crate::leases::Room;
 use crate::tables::{Race, Stub, TermId};
 use crate::{League, Settings};
 
@@ -49,7 +52,7 @@ impl Made {
 }
 
 pub async fn keep_calling(league: Arc<League>) -> Infallible {
-    let mut batches = JoinSet::new();
+    let (mut batches, mut matched) = (JoinSet::new(), VecDeque::new());
     loop {
         while let Some(ended) = match batches.len() >= league.database.at_once(MOST_BATCHES) {
             true => batches.join_next().await,
@@ -62,34 +65,47 @@ pub async fn keep_calling(league: Arc<League>) -> Infallible {
             .metrics
             .leases
             .set(league.leases.room.sweep(league.database.absence.is_away()) as i64);
-        let groups = match_up(&league);
-        let (took, is_full) = (began.elapsed(), groups.len() == MOST_RACES);
+        // A look at a crowd takes long, so all its races are called before the next. Or the more waited, the fewer would be.
+        if matched.is_empty() {
+            matched = match_up(&league);
+        }
+        let groups = begin_calls(&league.leases.room, &mut matched);
         if !groups.is_empty() {
             batches.spawn(call_all(league.clone(), groups));
         }
-        // A crowd that matches nobody gets no more than half of a core.
-        let pause = (2 * took).max(Duration::from_millis(if is_full { 0 } else { TICK_MS as u64 }));
-        sleep_until((began + pause).into()).await;
+        if matched.is_empty() {
+            // A crowd that matches nobody gets no more than half of a core.
+            let pause = (2 * began.elapsed()).max(Duration::from_millis(TICK_MS as u64));
+            sleep_until((began + pause).into()).await;
+        }
     }
 }
 
+type Matched = VecDeque<(Mode, Vec<Ticket>)>;
 type Group = (Mode, Vec<(Arc<Ticket>, Stub)>);
 
-fn match_up(league: &League) -> Vec<Group> {
-    let (now, room, mut groups) = (unix_ms(), &league.leases.room, Vec::new());
-    let mut waiting = room.look(now);
+/// All the races that can be made now, those of the longest waits first.
+fn match_up(league: &League) -> Matched {
+    let (now, mut waiting, mut all) = (unix_ms(), league.leases.room.look(unix_ms()), Vec::new());
     league.metrics.waiting.set(waiting.len() as i64);
     league.queue.census.take(&waiting, now);
-    let mut modes = league.settings.modes();
-    // So that a full batch keeps no mode out for long.
-    fastrand::shuffle(&mut modes);
-    for mode in modes {
+    for mode in league.settings.modes() {
         let its = Vec::from_iter(waiting.extract_if(.., |it| it.mode == mode.name));
         let matched = group(&its, &rules(&league.settings, &mode), now);
-        let begun = matched.iter().filter_map(|it| Some((mode.clone(), room.begin_call(it, now)?)));
-        groups.extend(begun.take(MOST_RACES - groups.len()));
+        all.extend(
+            matched.into_iter().map(|it| (mode.clone(), Vec::from_iter(it.into_iter().cloned()))),
+        );
     }
-    groups
+    all.sort_by_cached_key(|it| it.1.iter().map(|it| it.since).min());
+    all.into()
+}
+
+/// The next batch of those whose players all still wait.
+fn begin_calls(room: &Room, matched: &mut Matched) -> Vec<Group> {
+    let begin = |(mode, group): (Mode, Vec<_>)| {
+        Some((mode, room.begin_call(&Vec::from_iter(&group), unix_ms())?))
+    };
+    std::iter::from_fn(|| matched.pop_front()).filter_map(begin).take(MOST_RACES).collect()
 }
 
 async fn call_all(league: Arc<League>, groups: Vec<Group>) {
@@ -98,6 +114,7 @@ async fn call_all(league: Arc<League>, groups: Vec<Group>) {
         // Nobody can choose a seat by when they queue.
         fastrand::shuffle(&mut group);
         let (tickets, mut stubs): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+        league.copies.busy_pools.count(Pool::home(&tickets[0], &league.settings), now);
         match call(&league, &mode, &Vec::from_iter(tickets.iter().map(|it| &**it)), now) {
             Ok((race, signed)) => {
                 stubs.iter_mut().enumerate().for_each(|(seat, it)| seat_in(&race, seat, it));
@@ -124,7 +141,7 @@ fn seat_in(race: &Race, seat: usize, stub: &mut Stub) {
 }
 
 /// Has the database take the `calls`, or else the heir, and lets them go out.
-async fn confirm(league: &League, term: TermId, calls: Arc<[Made]>, made_at: i64) {
+async fn confirm(league: &Arc<League>, term: TermId, calls: Arc<[Made]>, made_at: i64) {
     let (room, backlog, database) = (&league.leases.room, &league.copies.backlog, &league.database);
     let saving = database.unless_it_moves(saving::save_if_free(database, term, &calls));
     let mut saving = Box::pin(league.metrics.timed("matching", saving));
@@ -141,9 +158,13 @@ async fn confirm(league: &League, term: TermId, calls: Arc<[Made]>, made_at: i64
                 if let Some(heir) = league.copies.find(|it| it.name == heir)
                     && league.copies.ask(&heir, &ask).await.is_ok_and(|is_kept: bool| is_kept)
                 {
-                    return;
+                    break;
                 }
                 sleep(PATIENCE).await;
+            }
+            // Only now, or a start could save a call that was never confirmed.
+            if !spool(league, &calls, number).await {
+                std::future::pending().await
             }
         };
         tokio::select! { () = &mut saved => {}, () = kept => {} }
@@ -161,6 +182,21 @@ async fn confirm(league: &League, term: TermId, calls: Arc<[Made]>, made_at: i64
     league.metrics.rosters.inc_by(whole.len() as u64);
     room.publish(whole.into_iter(), 0, is_too_late());
     broken.into_iter().for_each(|it| room.call_off(&it.stubs, is_doubted));
+}
+
+/// Says whether they are on the disk. They stay there until the database has the backlog's batch `number`.
+async fn spool(league: &Arc<League>, calls: &Arc<[Made]>, number: u64) -> bool {
+    let (copies, metrics, calls) = (league.copies.clone(), league.metrics.clone(), calls.clone());
+    let (written, is_written) = oneshot::channel();
+    tokio::spawn(async move {
+        let file = copies.spool.write(&Vec::from_iter(calls.iter().map(|it| &it.race))).await;
+        drop(calls);
+        let Ok(file) = file.inspect_err(|why| metrics.failed("spool", why)) else { return };
+        let _the_database_was_quicker = written.send(());
+        copies.backlog.until_saved(number).await;
+        Spool::remove(file);
+    });
+    is_written.await.is_ok()
 }
 
 fn rules(settings: &Settings, mode: &Mode) -> Rules {
@@ -202,3 +238,6 @@ fn call(league: &League, mode: &Mode, group: &[&Ticket], now: i64) -> Result<(Ra
     };
     Ok((Race::called(&call, now), Signed::seal(&league.key, &call)))
 }
+
+#[cfg(test)]
+mod tests;

@@ -14,7 +14,8 @@ use crate::tables::{Handout, Race};
 pub struct GaveUp {
     pub race: String,
     pub key: PublicKey,
-    /// The seats that may have the call, if this copy made it. Otherwise a note of that may be lost, so any may.
+    /// The seats that may have the call, if this copy made it. A note of a handout may be lost, so otherwise any may
+    /// that its copy has not noted as untold.
     pub known: Option<Seats>,
 }
 
@@ -27,15 +28,17 @@ pub async fn free(database: Database, said: Vec<GaveUp>) -> Result<Vec<bool>> {
         let keys = race.keys()?;
         let has_said = |key| said.iter().any(|it| it.key == key && it.race == race.id);
         let seats = Seats::first(keys.len()).filter(|it| has_said(keys[it.index()]));
-        notes.push(Handout { race: race.id, gave_up: true, seats });
+        notes.push(Handout { race: race.id, kind: Handout::GAVE_UP, seats });
         sizes.push(keys.len());
     }
     connection.insert::<_, Value>(&notes, "NOTHING").await?;
     let all = connection.select("SELECT * FROM handouts WHERE race IN LIST($1)", ids).await?;
     let is_off = |GaveUp { race, known, .. }: &GaveUp| {
         let size = sizes[notes.iter().position(|it| it.race == *race)?];
-        let told = known.unwrap_or(Seats::first(size)) | Handout::seats(&all, race, false);
-        Some((told - Handout::seats(&all, race, true)).len() + spare(size) < size)
+        let noted = |kind| Handout::seats(&all, race, kind);
+        let told =
+            known.unwrap_or(Seats::first(size) - noted(Handout::UNTOLD)) | noted(Handout::TOLD);
+        Some((told - noted(Handout::GAVE_UP)).len() + spare(size) < size)
     };
     Ok(said.iter().map(|it| is_off(it) == Some(true)).collect())
 }

@@ -2,18 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use serde::Deserialize;
-use serde_json::Value;
 use skidline_league_client::unix_ms;
 use skidline_sync::PublicKey;
 use tokio::time::sleep;
 
 use super::{CALL_KEPT_MS, Made};
 use crate::League;
+use crate::copies::Spool;
 use crate::database::{Database, Transaction, json, list, overwrite};
 use crate::leases::lock_own;
 use crate::tables::{Bar, Race, SignedCall, TermId};
@@ -62,6 +63,17 @@ pub async fn keep_saving(league: Arc<League>) -> Infallible {
     }
 }
 
+/// Saves the races that an earlier process has left on the disk.
+pub async fn save_spooled(league: &League, mut files: Vec<PathBuf>) -> Infallible {
+    while !files.is_empty() {
+        let save = league.database.unless_it_moves(Spool::save_some(&mut files, &league.database));
+        if league.metrics.timed("spool", save).await.is_none() {
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+    std::future::pending().await
+}
+
 /// It leaves out a call whose keys another copy has taken, and gives that call's term, which is over.
 /// If such a call has gone out, the heir has saved it before, or its race is long over.
 async fn save_owed(database: &Database, calls: Vec<&Made>) -> Result<BTreeSet<TermId>> {
@@ -93,16 +105,16 @@ async fn write(transaction: &mut Transaction, calls: &[&Made], is_owed: bool) ->
     }
     let columns = ["calls", "life", "race", "seat", "signed_at", "held_until", "expires", "lives"];
     let changes = overwrite(columns.into_iter()) + " WHERE tickets.calls < excluded.calls";
-    transaction.insert::<_, Value>(&Vec::from_iter(stubs.into_values()), &changes).await?;
+    let writes = transaction.writes().insert(&Vec::from_iter(stubs.into_values()), &changes)?;
     let in_time = Race::id_at(unix_ms() - LATE_MS);
     let race = |it: &&Made| match is_owed && it.race.id < in_time {
         true => Race { lost: Race::MAYBE_LOST, ..it.race.clone() },
         false => it.race.clone(),
     };
     let races = Vec::from_iter(calls.iter().map(race));
-    transaction.insert::<_, Value>(&races, "NOTHING").await?;
+    let writes = writes.insert(&races, "NOTHING")?;
     let lately = Race::id_at(unix_ms() - CALL_KEPT_MS);
     let fresh = calls.iter().filter(|it| it.race.id >= lately);
     let fresh = fresh.map(|it| SignedCall { race: it.race.id.clone(), signed: json(&it.signed) });
-    transaction.insert::<_, Value>(&Vec::from_iter(fresh), "NOTHING").await.map(drop)
+    transaction.write_all(writes.insert(&Vec::from_iter(fresh), "NOTHING")?).await
 }

@@ -20,19 +20,6 @@ pub mod nested {
     }
 }
 
-/// 0 or 1, since the two databases differ over booleans.
-pub mod flag {
-    use super::*;
-
-    pub fn serialize<S: Serializer>(value: &bool, out: S) -> Result<S::Ok, S::Error> {
-        out.serialize_i64((*value).into())
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
-        Ok(i64::deserialize(from)? != 0)
-    }
-}
-
 /// A text of JSON as bytes: in zlib's format, which halves its hex, or else just as it is.
 pub mod packed {
     use miniz_oxide::deflate::compress_to_vec_zlib;

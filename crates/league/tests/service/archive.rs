@@ -6,7 +6,7 @@ use serde_json::Value;
 use skidline_league::{Archive, League};
 use skidline_league_client::{Call, Entrant, PaperKind, RaceState, Signed, unix_ms};
 use skidline_net::{fresh_life, read_key};
-use skidline_sync::{RaceResult, Roster};
+use skidline_sync::{Frame, RaceResult, Roster};
 
 use crate::field::*;
 
@@ -90,7 +90,6 @@ async fn an_archived_race_is_in_its_days_file_keeps_its_receipt_and_is_never_cou
 
 /// A restore loses a race, and its day is archived before any of its players is back.
 #[tokio::test]
-#[should_panic(expected = "known issue L1101")]
 async fn a_race_that_a_restore_has_lost_comes_back_though_its_day_is_archived() {
     let (field, folder) = (Field::open("--seats 2").await, tempfile::tempdir().unwrap());
     let (race, copy) = (called(&field, 3), &field.copies[0]);
@@ -104,6 +103,31 @@ async fn a_race_that_a_restore_has_lost_comes_back_though_its_day_is_archived() 
     let before = unix_ms() - 2 * DAY_MS;
     operator.archive(Archive { before, to: folder.path().into() }).await.unwrap();
     assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
-    let lost = copy.lost(&race.keys[0], &[receipt]).await.unwrap();
-    assert_eq!(lost, [race.id()], "known issue L1101: it is in no file, and passes for archived");
+    let lost = async || copy.lost(&race.keys[0], std::slice::from_ref(&receipt)).await.unwrap();
+    assert_eq!(lost().await, [race.id()], "it is in no file, and passes for archived");
+    let hand_in =
+        || copy.hand_in_called(&race.keys[0], race.id(), PaperKind::Result, file.as_bytes(), call);
+    assert_eq!(hand_in().await.unwrap().0.state, RaceState::Finished);
+    operator.archive(Archive { before, to: folder.path().into() }).await.unwrap();
+    assert!(lost().await.is_empty());
+    assert_eq!(refusal(hand_in().await), (410, "archived".into()));
+    assert_eq!(field.standings(&race).await[0].races, 1);
+}
+
+/// The database is as after a restore from between the end of its hearing and its late result.
+#[tokio::test]
+async fn a_race_with_no_result_is_not_archived() {
+    let (field, folder) = (Field::open("--seats 2").await, tempfile::tempdir().unwrap());
+    let (race, copy) = (called(&field, 3), &field.copies[0]);
+    let record = race.start().abandon(seat(0), seats("0"), Frame(120), &order("01")).to_json();
+    let call = || Ok(Some(race.call.clone()));
+    copy.hand_in_called(&race.keys[0], race.id(), PaperKind::Abandonment, record.as_bytes(), call)
+        .await
+        .unwrap();
+    field.sql("UPDATE races SET state = 'abandoned'").await;
+    let operator = League::open_existing(field.settings.clone()).await.unwrap();
+    let before = unix_ms() - 2 * DAY_MS;
+    operator.archive(Archive { before, to: folder.path().into() }).await.unwrap();
+    let receipt = field.result(&race, &race.start().finish(order("10"))).await.unwrap();
+    assert_eq!(receipt.state, RaceState::Finished);
 }

@@ -290,7 +290,7 @@ impl Field {
     /// Waits until the league has noted that it gave these seats their call.
     pub async fn until_told(&self, race: &Race, seats: Seats) {
         for bit in seats.iter().map(|it| 1 << it.index()) {
-            let its = format!("race = '{}' AND gave_up = 0 AND seats & {bit} > 0", race.id());
+            let its = format!("race = '{}' AND kind = 0 AND seats & {bit} > 0", race.id());
             self.until_found(&format!("SELECT race FROM handouts WHERE {its}")).await;
         }
     }

@@ -184,3 +184,22 @@ async fn copies_that_come_together_are_filed_together_and_a_bad_one_spoils_none(
     }
     panic!("each is filed by itself");
 }
+
+/// One of a duel is never given the call, and the other gives up. The copy that called it has died by then.
+#[tokio::test]
+async fn any_copy_frees_the_players_of_a_race_that_too_few_were_told_of() {
+    let (mut field, all) = (Field::open("--seats 2 --seconds 3600").await, keys(2));
+    field.race_without_the_first(&all).await;
+    field.until_found("SELECT race FROM handouts WHERE kind = 2").await;
+    // As if it were called a minute ago.
+    let id = format!("{:011x}", unix_ms() - 60_000);
+    let sql = format!(
+        "UPDATE races SET id = '{id}'; UPDATE tickets SET race = '{id}'; UPDATE handouts SET race = '{id}'"
+    );
+    field.sql(&sql).await;
+    field.restart().await;
+    let its = Entry { gave_up: Some(id), ..entry("") };
+    // The limit only turns a hang into a failure.
+    let next = timeout(Duration::from_secs(60), ask_on(&field, &all[1], &its)).await;
+    next.expect("it waits for the race's likely end").unwrap();
+}

@@ -181,3 +181,35 @@ async fn a_paper_of_a_race_that_was_never_called_makes_no_outage() {
         assert_eq!(field.places(&race).await, "123", "with the stranger's paper: {is_pestered}");
     }
 }
+
+#[tokio::test]
+async fn a_roster_outlasts_the_deaths_of_its_copy_and_of_the_heir() {
+    let mut duel = Duel::begin(3600).await;
+    let outage = duel.outage().await;
+    let race = duel.race().await;
+    (0..2).for_each(|it| duel.field.kill(it));
+    drop(outage);
+    duel.field.restart().await;
+    let field = &duel.field;
+    field
+        .until_found(&format!("SELECT id FROM races WHERE id = '{}' AND lost = 2", race.id()))
+        .await;
+    let receipt = field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+    assert_eq!(receipt.state, RaceState::Finished);
+    let files = || std::fs::read_dir(field.settings.data.join("calls")).unwrap().count();
+    until("that its file goes", async || files() == 0).await;
+}
+
+#[tokio::test]
+async fn a_roster_that_no_disk_takes_waits_for_the_database() {
+    let duel = Duel::begin(3600).await;
+    let (outage, folder) = (duel.outage().await, duel.field.settings.data.join("calls"));
+    until("that the folder goes", async || std::fs::remove_dir_all(&folder).is_ok()).await;
+    let mut race = std::pin::pin!(duel.race());
+    let waited = async {
+        duel.caller().await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    };
+    tokio::select! { _ = &mut race => panic!("it is only in memory"), () = waited => {} }
+    drop(outage);
+}

@@ -226,6 +226,18 @@ async fn a_key_is_not_called_again_while_its_race_is_starting() {
     field.race_of(&[spoiler.clone(), rival]).await;
 }
 
+/// Its player is cut off for as long as a call is kept, and the race's hold is over.
+#[tokio::test]
+async fn a_life_is_not_called_again_by_the_copy_that_has_called_it() {
+    let field = Field::open("--seats 2 --seconds 1").await;
+    let race = field.race().await;
+    let life = race.roster.first_life(seat(0)).unwrap();
+    tokio::time::sleep(Duration::from_secs(21)).await;
+    let again = field.copies[0].queue(&race.keys[0], &Entry { life, ..entry("") }).await;
+    assert_eq!(refusal(again), (409, "missed".into()));
+    field.race_of(&race.keys).await;
+}
+
 /// The league is down from the call until it is too late to start.
 #[tokio::test]
 async fn one_life_is_never_in_two_rosters() {
@@ -445,13 +457,19 @@ async fn a_ticket_lapses_if_its_player_hangs_up_while_it_is_being_saved() {
 /// One has raced, and one has left the queue, while the league's clock was an hour ahead.
 #[tokio::test]
 async fn a_clock_that_is_set_back_keeps_nobody_out_of_the_queue() {
+    tokio::join!(set_the_clock_back(false), set_the_clock_back(true));
+}
+
+async fn set_the_clock_back(restarts: bool) {
     let (mut field, leaver) = (Field::open("--seats 2").await, fresh_key());
     let race = field.race().await;
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
     field.copies[0].leave(&leaver).await.unwrap();
     let ahead = ["signed_at", "held_until", "expires"].map(|it| format!("{it} = {it} + 3600000"));
     field.sql(&format!("UPDATE tickets SET {}", ahead.join(", "))).await;
-    field.restart().await;
+    if restarts {
+        field.restart().await;
+    }
     let keys = [race.keys[0].clone(), leaver];
     // The limit only turns a hang into a failure.
     let next = tokio::time::timeout(Duration::from_secs(60), field.race_of(&keys)).await;

@@ -86,3 +86,42 @@ async fn a_race_frees_its_players_once_too_many_have_given_up_for_it_to_run() {
     }
     panic!("they wait for the race's likely end");
 }
+
+/// Their reads go in batches. One race's rows are spoilt.
+#[tokio::test]
+async fn pages_that_are_read_at_once_are_each_their_own() {
+    let (field, all) = (Field::open("--seats 2").await, keys(4));
+    let mut races = Vec::new();
+    for pair in [&all[..2], &all[1..3], &all[..2], &[all[3].clone(), fresh_key()]] {
+        let race = field.race_of(pair).await;
+        field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+        races.push(race);
+    }
+    let spoil = format!("UPDATE placings SET seats = unhex('00') WHERE race = '{}'", races[3].id());
+    field.sql(&spoil).await;
+    let mut paths = Vec::from_iter(all.iter().map(|it| format!("/v1/players/{}", it.public())));
+    paths.push(format!("/v1/players/{}", fresh_key().public()));
+    for id in races.iter().map(Race::id).chain(["00"]) {
+        paths.extend([format!("/v1/races/{id}"), format!("/v1/races/{id}/papers")]);
+    }
+    let read = |path: &String| {
+        let (client, path) = (field.copies[0].clone(), path.clone());
+        async move {
+            let page = client.get::<serde_json::Value>(&path).await;
+            (path, page.map_err(|it| refusal::<()>(Err(it)).0))
+        }
+    };
+    let mut alone = std::collections::BTreeMap::new();
+    for path in &paths {
+        alone.extend([read(path).await]);
+    }
+    let history = |at: usize| {
+        let page: PlayerPage = serde_json::from_value(alone[&paths[at]].clone().unwrap()).unwrap();
+        Vec::from_iter(page.placings.into_iter().map(|it| it.race))
+    };
+    assert_eq!(history(0), [2, 0].map(|it| races[it].id()));
+    assert_eq!(history(1), [2, 1, 0].map(|it| races[it].id()));
+    assert_eq!([&alone[&paths[3]], &alone[&paths[4]]], [&Err(503), &Err(404)]);
+    let crowd = JoinSet::from_iter(paths.iter().cycle().take(5 * paths.len()).map(read));
+    crowd.join_all().await.into_iter().for_each(|(path, page)| assert_eq!(page, alone[&path]));
+}

@@ -52,3 +52,34 @@ fn a_ticket_that_has_changed_its_build_since_it_was_matched_is_not_called_with_i
     let called = room.begin_call(&[&matched], 1000).unwrap_or_default();
     assert!(called.iter().all(|it| it.0.build == matched.build), "two builds are in one race");
 }
+
+#[test]
+fn a_guest_that_left_while_the_clock_was_ahead_is_taken_in_again() {
+    let (now, ahead) = (1_000_000, 4_600_000);
+    let room = with_a_guest(ahead);
+    room.leave(&PublicKey::default(), ahead);
+    assert_eq!([place(&room, ahead - 1), place(&room, now)], [None, Some(now)]);
+}
+
+/// Those are the entries that a copy under pressure does not refuse.
+#[test]
+fn a_key_is_queueing_from_its_entry_until_its_race_is_over() {
+    let (room, key) = (with_a_guest(1000), PublicKey::default());
+    assert!(!room.is_queueing(&key));
+    place(&room, 1000);
+    assert!(room.is_queueing(&key));
+    let (_, stub) = room.begin_call(&[&Ticket::default()], 1000).unwrap().remove(0);
+    assert!(room.is_queueing(&key));
+    let race = serde_json::json!({
+        "id": "1", "roster": "", "mode": "", "season": "", "names": "[]", "state": "open", "since": 0, "due": 0, "lost": 0, "folio": "null",
+    });
+    let made = Made {
+        race: serde_json::from_value(race).unwrap(),
+        signed: Signed { text: String::new(), signature: Default::default() },
+        stubs: vec![Stub { race: "1".into(), held_until: 9000, ..stub }],
+    };
+    room.publish([&made].into_iter(), 0, false);
+    assert!(room.is_queueing(&key));
+    room.free("1", [&key]);
+    assert!(!room.is_queueing(&key));
+}

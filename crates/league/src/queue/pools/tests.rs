@@ -32,12 +32,34 @@ fn those_who_have_waited_meet_in_the_world_and_at_their_nearest_places() {
     let settings: Settings = clap::Parser::parse_from(flags.split(' '));
     let delays = [("a", 200), ("b", 60), ("c", 5)].map(|(to, ms)| (to.into(), ms)).into();
     let ticket = Ticket { delays, ..Ticket::default() };
+    let busy = BusyPools::default();
     let places = |waited_ms| {
-        let place = |turn| Pool::of(&ticket, waited_ms, &settings, turn * HOLD_MS + 1).0.place;
+        let place =
+            |turn| Pool::of(&ticket, waited_ms, (&settings, &busy), turn * HOLD_MS + 1).0.place;
         BTreeSet::from_iter((0..12).map(|turn| place(turn).map(|it| it.0)))
     };
     assert_eq!(places(Some(4999)), [Some(2)].into());
     assert_eq!(places(Some(5000)), [None, Some(1), Some(2)].into());
     // It could never be told from one that has only just come.
     assert_eq!(places(None), [None].into());
+}
+
+#[test]
+fn a_stall_sends_only_parties_on_tour_from_a_busy_pool_whichever_copy_they_ask() {
+    let flags = "league --pool-by-place --region a --region b";
+    let settings: Settings = clap::Parser::parse_from(flags.split(' '));
+    let alone = Ticket { delays: [("b".into(), 5)].into(), ..Ticket::default() };
+    let party = Ticket { party: Some((Bytes::default(), 2)), ..alone.clone() };
+    let (home, [quiet, its, other]) = (Pool::home(&alone, &settings), <[BusyPools; 3]>::default());
+    (0..100).for_each(|race| quiet.count(home, (race - 99) * 1000));
+    (0..100).for_each(|race| its.count(home, (race - 99) * 100));
+    other.hear(&its.own(0), 0);
+    let stays =
+        |ticket, busy, now| Pool::of(ticket, Some(60_000), (&settings, busy), now).0 == home;
+    for busy in [&its, &other] {
+        busy.forget_the_idle(60_000);
+        assert!(stays(&alone, busy, 60_000) && !stays(&party, busy, 60_000));
+        assert!(!stays(&alone, busy, 180_000));
+    }
+    assert!(!stays(&alone, &quiet, 0) && other.own(0).is_empty());
 }

@@ -1,6 +1,7 @@
 //! Holds what the league confirmed against what it now shows, by its public interface or else in its database.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -25,18 +26,47 @@ const AT_A_TIME: usize = 200;
 /// A race's page, and the signers of its result.
 type Shown = (RacePage, Vec<Seats>);
 
-pub async fn check(load: &Arc<Load>, books: Books, database: Option<String>) -> Result<bool> {
-    let database = match database {
-        Some(url) => Some(Database::open(&url, load.league, false).await?),
-        None => None,
+type Forms = HashMap<PublicKey, Form>;
+
+/// How those `filled` players stand in the `database`, if there is one. An earlier load may have used them.
+pub async fn before(
+    database: Option<&str>,
+    league: PublicKey,
+    filled: &Range<u64>,
+) -> Result<Option<Forms>> {
+    let Some(url) = database else { return Ok(None) };
+    let (database, numbers) =
+        (Database::open(url, league, false).await?, Vec::from_iter(filled.clone()));
+    let mut keys = JoinSet::new();
+    for some in numbers.chunks(50 * AT_A_TIME).map(Vec::from) {
+        keys.spawn(async { Vec::from_iter(some.into_iter().map(|it| fill::key(it).public())) });
+    }
+    let mut keys = keys.join_all().await.concat();
+    keys.sort_unstable();
+    let form = |Standing { key, rating, races, wins, .. }| {
+        (key, Form { rating, races, wins, ..Form::default() })
+    };
+    Ok(Some(stored_players(&database, &keys).await?.into_iter().map(form).collect()))
+}
+
+/// `database` is its URL, and what it had [`before`].
+pub async fn check(
+    load: &Arc<Load>,
+    books: Books,
+    database: Option<(String, Forms)>,
+) -> Result<bool> {
+    let (database, forms) = match database {
+        Some((url, forms)) => (Some(Database::open(&url, load.league, false).await?), forms),
+        None => (None, Forms::new()),
     };
     let Books { players: ours, confirmed, mut faults, .. } = books;
     let readers = Arc::new(Semaphore::new(64));
-    let before = |key: &PublicKey| ours[key].number.map(fill::form).unwrap_or_default();
+    let before = |key: &PublicKey| {
+        forms.get(key).copied().or_else(|| ours[key].number.map(fill::form)).unwrap_or_default()
+    };
     // So that no page is from before the last result.
     tokio::time::sleep(PAGES_KEPT).await;
-    let (names, mut due) =
-        (Vec::from_iter(confirmed.keys().cloned()), HashMap::<PublicKey, Form>::new());
+    let (names, mut due) = (Vec::from_iter(confirmed.keys().cloned()), Forms::new());
     let (mut unread, mut reads) =
         (names.chunks(if database.is_some() { AT_A_TIME } else { 1 }), JoinSet::new());
     let mut shown = Vec::new();
