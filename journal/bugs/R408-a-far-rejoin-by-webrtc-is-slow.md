@@ -13,7 +13,7 @@ While a lost link is being made again, up to 70 of the race's datagrams go as le
 A first link has none, or a race could start before it can run.
 
 ## Tests
-`a_guest_by_the_link_keeps_its_seat_while_its_new_links_open` in `.ci/strangers` holds the rejoiner's UDP back for 4.5 s.
+`a_guest_by_the_link_keeps_its_seat_while_its_new_links_open` in `.ci/strangers` holds the rejoiner's UDP back for 4.5 s. With 30 letters, which last just as long, it had 0.6 s to spare. With 70 it also passed when held for 6.5 and 9 s.
 At 130 ms and 3% loss, a rejoin after 8 s kept its seat in 2 races of 2. One after 8.7 s kept it in 2 of 3, and without the fix in none of 3. `a_far_guest_by_the_link_keeps_its_seat_if_it_is_back_at_the_last_moment` is expected to fail.
 
 ## Cost

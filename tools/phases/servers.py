@@ -92,6 +92,8 @@ def copy(part: Part, given: Namespace) -> None:
     until("the standbys follow", lambda: ask(databases[0], following) == str(len(databases) - 1))
     flags = [f"--seconds={job.seconds}", *shlex.split(given.copy_flags)]
     flags += [f"--relay={it.region}=turn:{it.at}" for it in job.all("relay")]
+    # So that `--pool-by-place` can share the loads out among the copies.
+    flags += [f"--region=load{job.number(it)}" for it in job.all("load")]
     flags += [f"--introducer=http://{it.name}:{PORTS['introducer']}" for it in job.all("proxy")]
     league_host(part, "copy", job.list_of("database"), *flags)
     signal.pause()
@@ -120,9 +122,8 @@ def relay(part: Part, _: Namespace) -> None:
 def load(part: Part, given: Namespace) -> None:
     """Its results come from one race's length after the players begin, until their last races end."""
     job, number, count = part.job, part.job.number(part.host), len(part.job.all("load"))
-    regions = ",".join(sorted({it.region for it in job.all("relay")}))
     seconds = max(5, (given.races - 1) * job.seconds)
-    flags = f"--rate={-(-given.rate // count)} --race={job.seconds} --ramp={given.ramp} --seconds={seconds} --regions={regions}"
+    flags = f"--rate={-(-given.rate // count)} --race={job.seconds} --ramp={given.ramp} --seconds={seconds} --regions=load{number}"
     flags += f" --players={given.filled * number // count}..{given.filled * (number + 1) // count}"
     url = f"https://{job.proxy_for(part.host).at}"
     until("the proxy listens", lambda: round_trip_ms(job.proxy_for(part.host).at))

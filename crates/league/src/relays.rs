@@ -208,3 +208,6 @@ impl Relays {
         urls.iter().map(login).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;
