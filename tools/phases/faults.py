@@ -62,7 +62,7 @@ def row(name: str, fault: Fault, seats: list[Seat]) -> list[object]:
 
 
 def costs(record: Record, faults: list[Fault]) -> str:
-    began, live = min(it.at["Launched"] for it in record.seats if it.number == 0), record.live()
+    began, live = record.began, record.live()
     rows = [row("before the first", Fault("", "", faults[0].at - WINDOW_MS), record.seats)]
     for fault in faults:
         groups: dict[str, list[Seat]] = {"hit": [], "their rivals": [], "the rest": []}

@@ -4,6 +4,7 @@ import json
 import lzma
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import cached_property
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -73,6 +74,10 @@ class Record:
     races: dict[str, list[Seat]] = field(default_factory=dict)
     relays: dict[str, str] = field(default_factory=dict)
     """Each one's IP address."""
+
+    @cached_property
+    def began(self) -> float:
+        return min(it.at["Launched"] for it in self.seats if it.number == 0)
 
     def live(self) -> list[tuple[float, int]]:
         """How many races are on from each time."""

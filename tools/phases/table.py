@@ -191,13 +191,12 @@ def phases(record: Record, near_a_fault: Callable[[float, float], bool]) -> str:
 
 
 def overview(record: Record) -> str:
-    launches = [it.at["Launched"] for it in record.seats if it.number == 0]
     ends = [it for it in record.seats if "Confirmed" in it.at]
     raced = [it for it in record.seats if "FirstFrame" in it.at]
     least: defaultdict[str, float] = defaultdict(float)
     for it in ends:
         least[it.player.name] += it.at.get("Launched", 0) + 2 * start(it) + COUNTDOWN_MS + racing(it) + trip(it)
-    took = shares((max(it.at["Confirmed"] for it in own) - min(launches) for own in by_player(ends)), 50, 90, 100)
+    took = shares((max(it.at["Confirmed"] for it in own) - record.began for own in by_player(ends)), 50, 90, 100)
     unlinked = sum(it.at.get("Linked", float("inf")) > it.at["FirstFrame"] for it in raced)
     stalls = [
         [100 * it.summary["stalled_frames"] / it.summary["frames"] for it in race if it.summary.get("frames")]
@@ -206,7 +205,7 @@ def overview(record: Record) -> str:
     return f"""{len(record.players):,} players, {mean(it.hides for it in record.players):.0%} of them hidden, were called to \
 {len(record.races):,} races, with {max(it[1] for it in record.live())} on at once. \
 {sum(not it.race for it in record.seats)} were left in the queue. {unlinked} of {len(raced):,} seats began without a link.
-Half, 90% and all had their last receipt after {took} ms. With no queue the least is {shares((it - min(launches) for it in least.values()), 50, 90, 100)}.
+Half, 90% and all had their last receipt after {took} ms. With no queue the least is {shares((it - record.began for it in least.values()), 50, 90, 100)}.
 The median seat has L = {median(map(trip, raced)):.0f}, Q = {median(map(to_relay, raced)):.0f} and R = {median(map(longest, raced)):.0f} ms.
 A press's lag, of one frame in each second, is {shares((ms for it in raced for ms in it.seen("Lag")), 50, 99)} ms at half and 99%. \
 A race's worst stall is {shares((max(it) for it in stalls if it), 50, 90, 99, form=".2f")}% at half, 90% and 99%."""
@@ -244,9 +243,11 @@ def loads(record: Record) -> str:
     """Each prints its figures every 5 s."""
     seconds: dict[int, list[list[int]]] = {}
     for log in (it.folder / "load.log" for it in record.machines if it.host.role == "load"):
-        for line in re.findall(r"^(?: +\d+){14}$", log.read_text() if log.exists() else "", re.MULTILINE):
+        text = log.read_text() if log.exists() else ""
+        for line in re.findall(r"^(?: +\d+){14}$", text, re.MULTILINE):
             second, *figures = map(int, line.split())
-            seconds.setdefault(second, []).append(figures)
+            late = float(re.findall(r"(?:started|begins) at ([\d.]+)", text)[-1]) - record.began / 1000
+            seconds.setdefault(second + 5 * round(late / 5), []).append(figures)
     rows = [
         [
             second,
