@@ -1,6 +1,7 @@
 # The worlds of .ci/nat for a league that is given nothing but its relays, and so introduces the seats itself.
 
 worlds+=([league_alone]=35 [league_both_restart]=30 [league_of_eight]=35 [two_lines]=40 [league_down]=40 [league_again]=40 [league_in_c]=50 [league_hiding_again]=15)
+worlds+=([league_hidden_feed]=20 [league_hidden_iroh]=20)
 programs+=(ranked)
 
 # league SECONDS KIND...: with a seat and a home for each kind of router.
@@ -135,6 +136,35 @@ calls = [json.loads(json.load(open(it))["text"]) for it in sys.argv[1:]]
 first, second = [set(it["address"].split()[1:]) for call in calls for it in call["entrants"] if it["name"] == "p1"]
 assert first and second and not first & second, (first, second)
 END
+}
+
+# rejoins_hidden FLAG...: the third player hides, crashes, and is launched again with only these flags, and a feed.
+rejoins_hidden() {
+    for n in 1 2; do enter $n "$@"; done
+    enter 3 --relay-only "$@"
+    says p3 "Racing: "
+    crash p3
+    says p1 "p3 dropped out"
+    inside router3 nft insert rule ip home through iifname lan ip daddr 198.51.100.11 counter
+    enter 3 --feed-at "http://$RELAY_IP:9" "$@"
+    says p1 "p3 came back"
+    counted
+    if grep "Spectators watch with" "$dir/p3.log"; then return 1; fi
+    inside router3 nft list chain ip home through | grep "counter packets 0 "
+}
+
+league_hidden_feed() {
+    league 15 cone cone cone
+    rejoins_hidden
+}
+
+league_hidden_iroh() {
+    internet
+    seats="1 2 3" league_flags=(--seconds 15 --seats 3)
+    for n in $seats; do home $n cone; done
+    start_league
+    enter() { player "pc$1" "p$1" join --league "http://$RELAY_IP:8420" "${@:2}"; }
+    rejoins_hidden "${via_relay[@]}"
 }
 
 # A computer has a second line in reserve, behind a symmetric router. Each line in turn is dead for longer than a seat is kept.

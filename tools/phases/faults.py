@@ -69,6 +69,9 @@ def costs(record: Record, faults: list[Fault]) -> str:
         for seat in record.seats:
             hit = fault.hits(record, seat)
             groups["hit" if seat.player.name in hit else "their rivals" if hit else "the rest"].append(seat)
+        starved = {it.host for it in record.machines if it.is_starved(fault.at, fault.at + WINDOW_MS)}
+        calm = [it for it in groups["the rest"] if all(each.player.machine.host not in starved for each in it.rivals)]
+        groups["those with no starved machine"] = [it for it in calm if it.race]
         on = [count for at, count in live if at <= fault.at][-1:]
         rows.append([f"**{fault.kind}** at {(fault.at - began) / 1000:.0f} s, with {sum(on)} races on", *[""] * 7])
         rows += [row(name, fault, seats) for name, seats in groups.items() if seats]

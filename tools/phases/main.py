@@ -97,6 +97,7 @@ def report(job: Job, out: Path, words: list[str]) -> bool:
         table.overview(record),
         table.phases(record, lambda start, end: any(it.overlaps(start, end) for it in faults)),
         table.regions(record),
+        table.presses(record),
         costs(record, faults) if faults else "",
         table.hosts(record, *peak),
         table.loads(record),

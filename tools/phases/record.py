@@ -26,6 +26,15 @@ class Machine:
         seconds = last.get("at", 0) - first.get("at", 0)
         return {name: (it - first.get(name, 0)) / seconds for name, it in last.items()} if seconds else {}
 
+    def is_starved(self, start: float, end: float) -> bool:
+        """Whether between two samples of that span it lost a fifth of its time to its host, or had no tenth to spare."""
+        for before, after in pairwise(self.samples):
+            if start < 1000 * after["at"] and 1000 * before["at"] < end:
+                whole, stolen, idle = (after.get(it, 0) - before.get(it, 0) for it in ("all", "stolen", "idle"))
+                if stolen > whole / 5 or idle < whole / 10:
+                    return True
+        return False
+
 
 @dataclass
 class Player:

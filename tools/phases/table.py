@@ -13,7 +13,8 @@ from record import Record, Seat, markdown, shares
 
 SYNC_MS, COUNTDOWN_MS = 1, 1500
 LEGEND = """A limit is the median seat's, from L, its round trip to the league, Q, that to its nearest relay, and R, the longest of its race
-by way of a relay. A queue's is L and the arrival of the rest of eight in its region. Shares add up threads, and so can pass 100."""
+by way of a relay. A queue's is L and the arrival of the rest of eight in its region. Shares add up threads, and so can pass 100.
+A machine is starved if for 2 s it loses a fifth of its time to its host, or has no tenth to spare."""
 
 
 def trip(seat: Seat) -> float:
@@ -126,28 +127,24 @@ def spending(phase: Phase, seats: list[Seat]) -> str:
     return ", ".join(f"{max(0, 100 * it / wall):.0f}" for it in parts)
 
 
-def traits(record: Record, near_a_fault: Callable[[float, float], bool]) -> Callable[[Phase, Seat], list[str]]:
+def traits(near_a_fault: Callable[[float, float], bool]) -> Callable[[Phase, Seat], list[str]]:
     """What may have made a seat slow."""
-    starved = set()
-    for it in record.machines:
-        spent = it.spent(*span(record))
-        if spent and (spent.get("stolen", 0) > spent["all"] / 10 or spent["idle"] < spent["all"] / 5):
-            starved.add(it.host.name)
 
     def of(phase: Phase, seat: Seat) -> list[str]:
         host, rivals = seat.player.machine.host, [it.player for it in seat.rivals if it is not seat]
+        during = seat.at[phase.start], seat.at[phase.end]
         all_of = {
             f"in {host.region}": True,
             host.line: bool(host.line),
             "hidden": seat.player.hides,
             "with a hidden rival": any(it.hides for it in rivals),
-            "on a starved machine": host.name in starved,
-            "with a starved rival": any(it.machine.host.name in starved for it in rivals),
+            "on a starved machine": seat.player.machine.is_starved(*during),
+            "with a starved rival": any(it.machine.is_starved(*during) for it in rivals),
             "with a rival abroad": any(it.machine.host.region != host.region for it in rivals),
             "with a rival called 100 ms later": phase.start == "Called"
             and seat.at["all Called"] > seat.at["Called"] + 100,
             "slow to be joined by seven": phase.start == "Queued" and queue(seat) > 2000,
-            "in a fault": near_a_fault(seat.at[phase.start], seat.at[phase.end]),
+            "in a fault": near_a_fault(*during),
         }
         return [name for name, is_so in all_of.items() if is_so]
 
@@ -174,7 +171,7 @@ def span(record: Record) -> tuple[float, float]:
 
 def phases(record: Record, near_a_fault: Callable[[float, float], bool]) -> str:
     note_arrivals(record)
-    rows, traits_of = [], traits(record, near_a_fault)
+    rows, traits_of = [], traits(near_a_fault)
     for phase in PHASES:
         if seats := phase.seats(record.seats):
             limit = median(map(phase.limit, seats)) if phase.limit else 0
@@ -198,17 +195,36 @@ def overview(record: Record) -> str:
         least[it.player.name] += it.at.get("Launched", 0) + 2 * start(it) + COUNTDOWN_MS + racing(it) + trip(it)
     took = shares((max(it.at["Confirmed"] for it in own) - record.began for own in by_player(ends)), 50, 90, 100)
     unlinked = sum(it.at.get("Linked", float("inf")) > it.at["FirstFrame"] for it in raced)
-    stalls = [
-        [100 * it.summary["stalled_frames"] / it.summary["frames"] for it in race if it.summary.get("frames")]
-        for race in record.races.values()
-    ]
     return f"""{len(record.players):,} players, {mean(it.hides for it in record.players):.0%} of them hidden, were called to \
 {len(record.races):,} races, with {max(it[1] for it in record.live())} on at once. \
 {sum(not it.race for it in record.seats)} were left in the queue. {unlinked} of {len(raced):,} seats began without a link.
 Half, 90% and all had their last receipt after {took} ms. With no queue the least is {shares((it - record.began for it in least.values()), 50, 90, 100)}.
-The median seat has L = {median(map(trip, raced)):.0f}, Q = {median(map(to_relay, raced)):.0f} and R = {median(map(longest, raced)):.0f} ms.
-A press's lag, of one frame in each second, is {shares((ms for it in raced for ms in it.seen("Lag")), 50, 99)} ms at half and 99%. \
-A race's worst stall is {shares((max(it) for it in stalls if it), 50, 90, 99, form=".2f")}% at half, 90% and 99%."""
+The median seat has L = {median(map(trip, raced)):.0f}, Q = {median(map(to_relay, raced)):.0f} and R = {median(map(longest, raced)):.0f} ms."""
+
+
+def presses(record: Record) -> str:
+    """A virtual machine's host may take its cores away, which says nothing of the game."""
+    groups: dict[str, list[list[Seat]]] = {"no machine was starved": [], "one was": []}
+    for race in record.races.values():
+        if raced := [it for it in race if it.summary.get("frames") and "FirstFrame" in it.at]:
+            is_starved = any(it.player.machine.is_starved(it.at["FirstFrame"], it.at["Reported"]) for it in raced)
+            groups["one was" if is_starved else "no machine was starved"].append(raced)
+    rows = [
+        [
+            name,
+            len(races),
+            shares((ms for race in races for it in race for ms in it.seen("Lag")), 50, 99),
+            shares((max(map(stall, race)) for race in races), 50, 90, 99, form=".2f"),
+            shares((it.summary["loss_per_mille"] / 10 for race in races for it in race), 50, 99, form=".1f"),
+        ]
+        for name, races in {"all": [it for some in groups.values() for it in some], **groups}.items()
+    ]
+    heading = "in the race|races|a press's lag, ms: half / 99%|the worst seat's stall, %: half / 90% / 99%"
+    return markdown(heading + "|loss, %: half / 99%", rows)
+
+
+def stall(seat: Seat) -> float:
+    return float(100 * seat.summary["stalled_frames"] / seat.summary["frames"])
 
 
 def by_player(seats: list[Seat]) -> list[list[Seat]]:

@@ -48,6 +48,7 @@ enum Succession {
 /// A race's links are kept and saved until this is dropped.
 pub struct Links {
     pub endpoint: Endpoint,
+    pub is_hidden: bool,
     _alive: mpsc::Sender<()>,
 }
 
@@ -177,7 +178,7 @@ impl Ice {
 
     fn keep(&self, rendezvous: Rendezvous, path: PathBuf) -> io::Result<Links> {
         let (_alive, dropped) = mpsc::channel();
-        let links = Links { endpoint: self.endpoint.clone(), _alive };
+        let links = Links { endpoint: self.endpoint.clone(), is_hidden: self.is_hidden, _alive };
         let relays = self.relays.clone();
         let look = move || {
             let mut saved = Trail::default();

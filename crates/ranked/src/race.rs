@@ -46,6 +46,11 @@ impl Race {
             .expect("a call is believed only if it seats the player")
     }
 
+    /// Whether this player hides its address from these rivals, over ICE. A rejoiner who did still does, whatever its options say. Open no feed then.
+    pub fn is_hidden(&self) -> bool {
+        self.links.as_ref().is_some_and(|it| it.is_hidden)
+    }
+
     /// The default settings, with the input delay that the league has fitted to these seats, and a wait of 4 s for any that are late.
     pub fn config(&self) -> Config {
         self.call.config()
