@@ -160,6 +160,7 @@ league_hidden_feed() {
 
 league_hidden_iroh() {
     internet
+    touch "$dir/secret"
     seats="1 2 3" league_flags=(--seconds 15 --seats 3)
     for n in $seats; do home $n cone; done
     start_league
