@@ -49,6 +49,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [links](links.md) | Addresses go in the call, so native seats link with no introducer, and a player queues at its result. |
 | | [turn](turn.md), [reserve](reserve.md) | A TURN client of our own, a second relay only when a link needs it, and a second line after 40 ms of silence. |
 | | [party](party.md) | Every seat signs the call and shows its share of the seed in one step. No promise rests on who hosts. |
+| | [grid](grid.md) | Guests and bots get a place from the game's order, beside the seats' ranking. A league passes choices on, and its seed is the race's name. |
 | | [one-cup](one-cup.md) | Members pass on the proof of each race, and all choose between two by who is present. |
 | | [interfaces](interfaces.md) | C and C# cost little more than Rust. Bevy costs about 0.44 µs an entity and frame. |
 | | [webrtc](webrtc.md), [page](page.md) | Data channels with an introducer that can't speak for anyone, and a seat on a page's one thread. |
