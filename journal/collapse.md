@@ -14,3 +14,7 @@ Reading gives four suspects, each of which makes a race dearer the more the leag
 4. **Checkpoints** log more whole pages than there is log between two of them.
 
 Which of them show after a hang of 30 s, in the league as it was? Does it come back without them? What is then full first, on the way to 5,000 a second, and where does its CPU go?
+
+## The question for the second loan
+
+With twelve copies, so that their CPU is not the limit: does it hold 5,000 races and 5,000 pages a second for 10 minutes? What follows a killed copy and a failover at the most that it holds, and a minute's hang at 2,500? Is the audit clean after those?
