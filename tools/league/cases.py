@@ -1030,8 +1030,9 @@ async def slow_pages(rig):
     pg = Postgres(rig)
     copy = await rig.copy("--rate", 100000, "--database", pg.url())
     with closing(psycopg2.connect(pg.url())) as holder:
-        holder.cursor().execute("LOCK TABLE links")
-        pages = asyncio.gather(*(copy.get("/") for _ in range(40)))
+        holder.cursor().execute("LOCK TABLE links, names")
+        # The front page's readers share one connection, and each search takes its own.
+        pages = asyncio.gather(*(copy.get(it) for it in ("/", "/players?q=ann") * 40))
         await until(lambda: len(pg.select("SELECT pid FROM pg_locks WHERE NOT granted")) >= 4, "no page waits")
         assert await is_healthy(copy)
     await pages
