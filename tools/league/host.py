@@ -2,6 +2,7 @@
 
   primary PLAYERS               a new database, filled with made-up players
   standby UPSTREAM              a copy of it that follows UPSTREAM, which then waits for one standby at each commit
+  succeed OWN OTHER             on each of two standbys: once the primary has gone, the one that has more is promoted, and the other follows it
   copy DATABASES [FLAG...]      one copy of the league, in place of any earlier one
   proxy COPIES                  HAProxy with TLS, and the stack's own settings for the copies
   load NAME URL DATABASES FLAG... `league load`, in the background. Its output goes to LOGS/NAME.log
@@ -31,6 +32,7 @@ ENV = os.environ
 LOGS, STATE, PORT, LISTEN = Path(ENV["LOGS"]), Path(ENV["STATE"]), ENV["PORT"], ENV.get("LISTEN", "127.0.0.1")
 PG_BIN, PG = ENV.get("PG_BIN", "/usr/lib/postgresql/15/bin"), STATE / "pg"
 AS_OWNER = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"] if os.getuid() == 0 else []
+HERE = f"127.0.0.1:{PORT}"
 GAUGES = ("waiting", "unsaved", "unfiled")
 SETTINGS = f"""
 listen_addresses = '{LISTEN}'
@@ -41,6 +43,7 @@ max_wal_size = {ENV.get("MAX_WAL_SIZE", "8GB")}
 wal_keep_size = 2GB
 wal_buffers = 128MB
 wal_init_zero = off
+wal_retrieve_retry_interval = 500ms
 wal_compression = lz4
 checkpoint_timeout = 15min
 autovacuum_naptime = 10s
@@ -62,8 +65,13 @@ def url(hosts: str) -> str:
     return f"postgres://postgres@{hosts}/postgres?sslmode=disable"
 
 
-def sql(text: str, at: str = f"127.0.0.1:{PORT}") -> str:
+def sql(text: str, at: str = HERE) -> str:
     return pg("psql", "-XAtq", "-c", text, url(at))
+
+
+def configure(name: str, value: str, at: str = HERE) -> None:
+    sql(f"ALTER SYSTEM SET {name} = '{value}'", at)
+    sql("SELECT pg_reload_conf()", at)
 
 
 def start() -> None:
@@ -77,7 +85,7 @@ def primary(players: str) -> None:
     with (PG / "pg_hba.conf").open("a") as file:
         file.write(f"host all,replication all {ENV.get('NETWORK', 'samenet')} trust\n")
     start()
-    league = ["--key", ENV["KEY"], "--database", url(f"127.0.0.1:{PORT}")]
+    league = ["--key", ENV["KEY"], "--database", url(HERE)]
     subprocess.run([ENV["LEAGUE"], "init", *league], check=True)
     subprocess.run([ENV["LEAGUE"], "fill", "--players", players, *league], check=True)
     for text in ("CREATE EXTENSION pg_stat_statements", "VACUUM ANALYZE", "CHECKPOINT"):
@@ -87,8 +95,9 @@ def primary(players: str) -> None:
 def standby(upstream: str) -> None:
     pg("pg_basebackup", "-d", url(upstream), "-D", PG, "-R", "-c", "fast", "--no-manifest")
     start()
-    sql("ALTER SYSTEM SET synchronous_standby_names = '*'", upstream)
-    sql("SELECT pg_reload_conf()", upstream)
+    # Here too, for when it is promoted.
+    for at in (upstream, HERE):
+        configure("synchronous_standby_names", "*", at)
 
 
 def crash() -> float:
@@ -99,6 +108,16 @@ def crash() -> float:
 def promote() -> float:
     pg("pg_ctl", "-s", "-t", 200, "promote")
     return time.time()
+
+
+def succeed(own: str, other: str) -> str:
+    while any(sql("SELECT count(*) FROM pg_stat_wal_receiver WHERE status = 'streaming'", it) != "0" for it in (own, other)):
+        time.sleep(0.1)
+    has = "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() - '0/0' ELSE 1e30 END"
+    if max((own, other), key=lambda it: (float(sql(has, it)), it)) == own:
+        return f"promoted at {promote()}"
+    configure("primary_conninfo", url(other))
+    return f"follows {other}"
 
 
 def family(name: str) -> list[int]:
@@ -219,6 +238,6 @@ if __name__ == "__main__":
         os.chown(STATE, 65534, 65534)
     with suppress(ValueError, OSError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (1 << 20, 1 << 20))
-    verbs = (primary, standby, copy, proxy, load, mark, watch, keep_watching, crash, promote, hang, sql, end)
+    verbs = (primary, standby, copy, proxy, load, mark, watch, keep_watching, crash, promote, succeed, hang, sql, end)
     if said := {it.__name__: it for it in verbs}[sys.argv[1]](*sys.argv[2:]):  # type: ignore[operator]
         print(said)
