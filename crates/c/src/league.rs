@@ -18,7 +18,6 @@ pub type League = u64;
 
 struct Membership {
     member: Member,
-    is_hidden: bool,
     /// That of the race of the last call, once it has been started.
     peer: Option<Peer>,
 }
@@ -222,7 +221,7 @@ pub unsafe extern "C" fn skidline_league_open(
             trace: given.trace,
         };
         let member = Member::open(options).map_err(|it| Code::Io.of(it))?;
-        Ok(LEAGUES.insert(Membership { member, is_hidden: given.hide_address, peer: None }))
+        Ok(LEAGUES.insert(Membership { member, peer: None }))
     };
     unsafe { fill(out, open) }
 }
@@ -341,9 +340,9 @@ pub unsafe extern "C" fn skidline_league_race(
             true => race.config(),
             false => unsafe { read(config, "config") }?.try_into()?,
         };
-        let player = race.start(game, config)?;
+        let (player, is_hidden) = (race.start(game, config)?, race.is_hidden());
         let key = it.member.key().expect("one who is called has a key").clone();
-        let peer = handles::insert(player, key, it.is_hidden);
+        let peer = handles::insert(player, key, is_hidden);
         Ok(*it.peer.insert(peer))
     };
     unsafe { fill(out, || LEAGUES.with(league, start)) }

@@ -44,7 +44,6 @@ pub struct SkidlineLeague {
 struct Membership {
     /// Its race reports to it.
     member: Rc<RefCell<Member>>,
-    is_hidden: bool,
     /// That of the last call, once it has been started.
     race: Option<Gd<SkidlineRace>>,
 }
@@ -82,7 +81,7 @@ impl SkidlineLeague {
             ..Options::default()
         })?;
         let member = Rc::new(RefCell::new(member));
-        self.membership = Some(Membership { member, is_hidden: self.hide_address, race: None });
+        self.membership = Some(Membership { member, race: None });
         Ok(())
     }
 
@@ -128,11 +127,11 @@ impl SkidlineLeague {
     /// None if the crash that a rejoin follows came after the finish.
     fn start_race(&mut self, game: Gd<Object>) -> Result<Option<Gd<SkidlineRace>>, Failure> {
         let unstarted = self.membership.as_mut().filter(|it| it.race.is_none());
-        let Membership { member, is_hidden, race } =
-            unstarted.ok_or("there is no race to start")?;
+        let Membership { member, race } = unstarted.ok_or("there is no race to start")?;
         let script = Script::new(game, &self.build)?.into_racer()?;
         let (reported, mut member) = (Rc::downgrade(member), member.borrow_mut());
         let called = member.race().ok_or("there is no race to start")?;
+        let is_hidden = called.is_hidden();
         let player = match called.start(script, settings::config(called.config(), &self.config)?) {
             Err(JoinError::AlreadyOver(_)) => return Ok(None),
             started => started?,
@@ -140,7 +139,7 @@ impl SkidlineLeague {
         let follow = move |player: &Player<Script>| {
             reported.upgrade().inspect(|member| member.borrow_mut().follow(player));
         };
-        let key = member.key().filter(|_| !*is_hidden).cloned();
+        let key = member.key().filter(|_| !is_hidden).cloned();
         Ok(Some(race.insert(SkidlineRace::new(player, key, Box::new(follow))).clone()))
     }
 }
