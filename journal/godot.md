@@ -36,6 +36,10 @@ Bots never found it, since they keep out of corners. So the pages say to give th
 | What is drawn | A deep copy. | The library's own dictionary is free, but drawing code that wrote to it would cause a desync. Godot's read-only flag is shallow. |
 | A game that is freed | The race is abandoned. Closing the window leaves politely first, while the tree is whole. | A node out of the tree has no physics, so it would vote for wrong states. |
 
+**Eight processes raced a cup of three**, over ICE on loopback with no input delay, twice. In the second race the host was killed, and came back by its saved way back. All eight had the same three results and the same cup,
+nobody diverged, and a ninth process that watched the first race verified its result. On the traces `skidline check` held promises 1 to 4 and the ending. It can't run a GDScript game's replays, so it gives the fifth as known issue C1.
+The median stall was 0.79, 0.78 and 0.26% in one run and 0.91, 1.04 and 1.71% in the other, on a debug build and a machine of 32 cores whose load was over 100.
+
 ## A state that grows, in C
 
 A callback for "bytes in use" would have been one line, and would still forbid a pointer, and so a `std::vector` or any C# object. So a block may own memory, by `copy`, `discard`, `save` and `load`.
@@ -66,4 +70,5 @@ An owned state in C is cheaper to draw than a flat one, since a refresh copies o
 - **`relayed_links`.** A league's report had been mended, by a thread of its own, but a party's player still said 0. The transport now says which links a relay carries, and the league's own count is gone.
   Four Godot players who hid behind coturn each said 3. A browser's player and iroh still count only other players' relaying.
 - **Valve's sockets.** The outsider's sample never dialled again. Mine first did so when a connection ended, and the player who crashed was removed: its old connection had not timed out after 7 s, with `TimeoutConnected` at 2 s. It now sends on a player's newest connection.
+- **A leak of mine, which a reader found.** A feed was refused to a player whose *option* hid its address. A rejoiner stays hidden without the option, and could then open one. C and Godot now ask the race. No test of theirs covers that.
 - **Found on the way:** a spectator took the roster of one who races alone for a lie, since it threw away `"alone"` with the fields that the race's hash does not cover.
