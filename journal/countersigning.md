@@ -108,6 +108,7 @@ So such a seat is awaited, and is no finisher if the roll times it out before th
 | Date `idle_since` from the first drop | Not built. Removals would be dated before frames in which the kart still played, and a leaver's place would move too. |
 | **Go by the last input that counted, and date removals as before** | Built. No field is new. |
 
+With it, `search --endings` found no broken promise in 300 races of seed 1. The 6,000 draws above are from before it.
 A race in which every input of the last frame counts waits for nothing. A live seat whose last input is dropped, and which had not crossed the line, answers the certificate, which takes a round trip.
 A player who quits within half a second of the line, just as its inputs are dropped, has still left only from the first mark that counts.
 

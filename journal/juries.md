@@ -1,6 +1,6 @@
 # Who is on the jury, and how many are outvoted
 
-**Its code is at `3a327e01`, and [not in the tree](unreleased.md).**
+**Its code is [a patch](data/juries/juries-and-promises.patch), and [not in the tree](juries.md#why-it-is-not-in-the-tree).**
 
 This follows [who can drop an input](drops.md). The rules are in [the wire](../docs/wire.md#verdicts). The argument is as before, since it holds for any jury and `x` that the roll fixes.
 
@@ -19,7 +19,7 @@ Less the allowance, and with the crossings that follow, that is over 300 ms on o
 
 **The worst line goes first, and a spare juror stays.**
 
-**Two are outvoted where that costs no lag.** [A drop by a quorum](drops.md#what-was-built) had lost because every frame waits for one more verdict. But on one continent at the usual delay, verdicts come before the screen needs them.
+**Two are outvoted where that costs no lag. This was built, and [lost](#why-two-are-not-outvoted).** [A drop by a quorum](drops.md#what-was-built) had lost because every frame waits for one more verdict. But on one continent at the usual delay, verdicts come before the screen needs them.
 So each juror says whether it *has room*: marks cross within half of its allowance, and it has no extra delay. If all have, `x` is 2. That is said in the place of a juror's deadline for itself, so no byte is added.
 
 **No strike is asked for while verdicts can still decide.** Two streams that had stopped were complained of at once, by a rule from when every juror had to agree. Across the world that naming came just before the verdicts, which would have done.
@@ -47,7 +47,34 @@ The wired players who froze are 3 or 4 people. These lost:
 - **[Deadlines of 3 frames at least, and not 5](data/juries/shorter-deadlines.patch)** gain wired players a tenth of their stall. But the deadline then passes a frame before a juror can see that everyone is late, so one whose own line hiccups lacks them all.
   `nobody_is_lacked_or_blamed_when_everyone_is_late_at_once` fails. The table of bugs passed on its first seeds. A deadline of one frame over the usual age would keep that test, and was not measured.
 
-## What it costs
+## Why two are not outvoted
 
-Where all have room, an input that only two rivals had in time is dropped, and it takes three timely jurors to prevent a drop. That is still a quorum of lacks.
-One liar can keep `x` at 1 by saying that it has no room. The lab's liars do, so their attacks need as many keys as before. Three silences still take a strike among seven or fewer, beside a seat with an extra delay, at a short input delay, and across the world.
+Room is the only design that mends `three-gaps-at-once`, and its code is in `7187342a`. It is out, and so that race still freezes for about 540 ms, against a goal of 200.
+
+Three silent seats can't be told from one that has died and two that had its input and are slow. So to go on without them is to drop an input that two honest rivals had in time.
+The brief says that an input counts once it is received. Version 6 needed one such rival, one outvoted juror makes that two among six or more, and room would make it three in the most usual race of all.
+It also lets a gang choose between two and three honest jurors for a drop, which no liar of the lab has tried. Three lines seldom fail in one frame, and the population above gained nothing from it.
+
+In the patch the test of a dying peer's last inputs wants two rivals among eight, as in the tree, and also one among four or five, where nobody is outvoted.
+Three silences take a strike.
+
+## Why it is not in the tree
+
+The patch is of `0366dbbc`, and has the worst line first, the spare juror, no needless strike and promises. It misses one limit of `smooth` by 0.01 frames, and no limit was to be raised.
+These are 100 races of seed 1 in `two-crashes-world`, whose lag may be 14.1.
+
+| | median stall % | median freeze, ms | mean lag |
+|---|--:|--:|--:|
+| before [the screen followed a queue](downloads.md) | 6.65 | 550 | 13.83 |
+| that, with the patch | 2.78 | 217 | 13.83 |
+| the tree | 5.65 | 550 | 14.09 |
+| the tree, with juries and promises alone | 5.80 | 567 | **14.20** |
+| the tree, with the patch | 2.59 | 217 | **14.11** |
+
+So the lag came with the screen's change, and the wrong guess was that a shorter freeze had cost it. By reading, a stall now fills the cushion up to its cap, where it took only the whole frames under that. To cap it so again is the mend to try.
+
+Every other row but `crash`, which was not run, was within its limits. The lag of `jitter` was 10.75 and of `world` 11.02, for 11.75 and 11.19 before both changes.
+The lab's `faults` and `liars`, the model's `holders`, and the table on its first seeds passed. The table's twenty seeds, the searches and the audit have not run on it.
+Before the screen's change, three lag switches at once were never benched in `a_lag_switch_is_soon_out_…` with the patch, and after it they were. So that test has little to spare.
+
+Promises and the strike that is not asked for change no format. The choice of the jury is part of the roll, and so needs a new version.

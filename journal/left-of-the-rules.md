@@ -1,18 +1,10 @@
-# What is left of the work on the rules
+# What failed in the first join of the rules
 
-[Closed windows](closed-windows.md), the quicker admission of [the attacks](attacks-on-version-7.md), [juries](juries.md) and [promises](promises-of-jurors.md) are all at `3a327e01`. The gate did not pass there, and its long suites were stopped before they had a verdict.
+[Closed windows](closed-windows.md), the quicker admission of [the attacks](attacks-on-version-7.md), [juries](juries.md) and [promises](promises-of-jurors.md) were first joined at `3a327e01`, where the gate did not pass.
+The first two have since come in. [The others](juries.md#why-it-is-not-in-the-tree) have not.
 
-## What failed there
-
-| | why | mend |
-|---|---|---|
-| The fuzzers' `Phase::Halted` | Three silent seats no longer take a strike | `ad43ee65`. Its twelve tests pass |
-| `a_seat_whose_marks_stand_for_another_state_…` | Its liar signs far ahead and falls silent, so it is now timed out first | `e2a87ae2` |
-| The audit's spoiled race `struck` | It finds no strike, by reading for the same reason as the first | Not made. Give one seat `max_extra_delay = 0` |
-
-Any other test that kills three seats of eight to get a strike may now pass without one. They have not been looked through.
-
-## What was not run
-
-The table of bugs on more than its first seed, but for a few rows. `smooth` on more than 12 races a row, where the bystanders' stall of `drawn, wireless` was 0.42%, for 0.32 before and a limit of 0.36 on 100 races. The long model checks, the adversary, and the 6,000 endings.
-[D1086](bugs/D1086-a-crash-leaves-no-rulings.md) has a mend at `fe961430`, which compiles, and whose tests have never run.
+| what failed there | why |
+|---|---|
+| The fuzzers' `Phase::Halted`, and the audit's spoiled race `struck` | With two outvoted, three silent seats took no strike |
+| `a_seat_whose_marks_stand_for_another_state_…` | Its liar signed far ahead and fell silent, so it was timed out first. It now stays heard |
+| The bystanders' stall of `drawn, wireless`, at 0.42% on 12 races, for a limit of 0.36 | On all 100 races it is 0.21 with juries and promises, and without two outvoted. Which of the two differences made that was not traced |

@@ -1,6 +1,6 @@
 # A cell is firm on its jurors' promises
 
-**Its code is at `3a327e01`, and [not in the tree](unreleased.md).**
+**Its code is [a patch](data/juries/juries-and-promises.patch), and [not in the tree](juries.md#why-it-is-not-in-the-tree).**
 
 ## The problem
 
@@ -41,6 +41,5 @@ On `world` and `edge` frames wait for their holders anyway. [Juries](juries.md) 
 ## Where it is not used
 
 - **Among six or fewer.** At 60 ms with a delay of 2 and 5 frames of rollback, it took four or five seats from a lag of 3.7 to 2.7. But the screens then had no slack, and five or six stalled 0.4 to 0.6% at the median, for none. The stalls were not traced further.
-- **Where every juror [has room](juries.md).** Signed verdicts come in time there.
 
 No liar of the lab promises and then lacks. Only the model's do.

@@ -12,7 +12,7 @@ Take them one at a time, each with the twenty-seed table and `smooth` before the
 
 | what | commits | gain | what it needs first |
 |---|---|---|---|
-| [Juries](juries.md), [promises](promises-of-jurors.md), no needless strike | `e022affa`, `7187342a` | Freezes from 542 to 81 ms, and from 576 to 225 | [Its own list](left-of-the-rules.md). A released test now wants three rivals where one was enough, and no liar has been tried with two jurors outvoted |
+| [Juries](juries.md), [promises](promises-of-jurors.md), no needless strike | [a patch](data/juries/juries-and-promises.patch) | A freeze from 550 to 217 ms, and a frame less lag on `jitter` | [One limit of `smooth`](juries.md#why-it-is-not-in-the-tree), by 0.01 frames. The twenty-seed table |
 
 [The second reading](second-reading-of-links-and-lines.md) has each finding in full.
 
