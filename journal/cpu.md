@@ -188,3 +188,42 @@ the worst race. Every promise held in all.
 | | `sim` | 0 / 0.08 | 23 / 57 | 375 / 378 | 588 / 720 |
 | `dropout` | `race` | 1.13 / 1.60 | 208 / 423 | 525 / 558 | 1,002 / 1,323 |
 | | `sim` | 1.09 / 1.64 | 208 / 458 | 530 / 553 | 950 / 1,320 |
+
+## A sleeping node, and a profile
+
+The aim is now twice the *model peer* of `race --floor`, which adds the protocol's cryptography to a bare one. The old 1% of a core is out of reach, since the model takes 0.8 to 0.95%.
+
+Each change alone, in two runs. All builds ran side by side on a quiet machine of 32 EPYC cores, each with ten `metro` races of 15 s. That short, a peer's start and end weigh on its mean.
+
+| | % of a core | saves, of the row above |
+|---|---|---|
+| `release`, as it was | 3.35, 3.35 | |
+| a wake-up for the screen leaves the node asleep | 2.88, 2.94 | 14, 12% |
+| `dist` | 2.68, 2.65 | 7, 10% |
+| guided by a profile | 2.36, 2.35 | **12, 12%** |
+| cold blocks split out of hot functions, and those kept together | 2.34, 2.36 | nothing, so not kept |
+| half pace | 1.61, 1.63 | 31, 31% |
+| the model | 0.92 to 0.97 | |
+
+Only the lab's real peers sleep so. A game with a display never woke its node for the screen, and the simulator is left as it was, so that every seeded race stays the same.
+`Session::tick` still runs both halves: its caller has read the socket by then.
+
+**A profile that doesn't fit is ignored without a word.** Names of functions include a hash of how their crate is to be linked. With whole-program LTO in the second build alone a peer took 2.61 and 2.64%, as with no profile.
+So both builds of `tools/pgo` make the same things.
+
+### What a beat touches: not made smaller
+
+By `perf` on the guided build, of a peer's time: Ed25519's arithmetic about 11%, switching tasks 6, the loop with what is inlined into it 4, reading parts 3, copying 3, the clock 3, BLAKE3 2, and then nothing over 2.5.
+These were tried at `f667d6cb`, in [one patch](data/cost-trials.patch), four races side by side in three runs. None is in the tree.
+
+| | CPU saved, % | why not |
+|---|---|---|
+| A calm race asks the slow policy in one beat of eight | 7, 5, 5 | Timers fire up to 133 ms later, and each new rule must be added to a list of twenty things that end the calm. |
+| Verdicts and holders as bit sets | 4, 1, 1 | A second copy of the rule that decides whose inputs count. |
+| Prints only when the screen needs them | 2, 1, 4 | Frames may settle later. |
+| A table of multiples for each Ed25519 key | 3, 0, 2 | Within the noise, for 1.8 MB and a verifier of our own. |
+| Prefetching the node's memory | 2, 1, 5 | Within the noise, and unsafe code. |
+| SipHash for tags and receipts | 1, 0, 3 | Within the noise. |
+| A binary trace | about 1, by `perf` | Not built. |
+
+The first three took a beat from 546,000 instructions to 382,000, and the code that it touches only from 376 to 363 kB. That code, run cold, is what stands between a peer and the model.

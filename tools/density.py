@@ -45,7 +45,7 @@ def measure(scenario, *counts):
     """Stops at the first run that breaks a promise."""
     print("races", *COLUMNS, sep="\t")
     for count in counts:
-        command = [SKIDLINE, "race", scenario, "--races", count, "--floor"]
+        command = [SKIDLINE, "race", scenario, "--races", count, "--floor", "--overload"]
         run = subprocess.run(command, capture_output=True, text=True)
         if run.returncode != 0:
             sys.exit(run.stdout + run.stderr)

@@ -93,7 +93,7 @@ pub fn race<G: Playable>(args: RunArgs, mut sideshow: impl Sideshow) -> Result<E
 fn say_how_many_at_once(launched: &Launched, races: usize) {
     if races > 1 {
         let why = ": new ones were held back while peers were woken late";
-        let why = if launched.has_held_back { why } else { "" };
+        let why = if launched.has_held_back && launched.most_at_once < races { why } else { "" };
         say!("\n{} of the {races} races ran at once{why}.", launched.most_at_once);
     }
 }
