@@ -21,7 +21,7 @@ mod code {
     pub use skidline_sync::wire::{
         Absentees, Accord, Agreement, Ballot, Checkpoints, Complaint, Echoes, Evidence, Gait, Halt,
         Halts, History, Holdings, Line, Loose, Observation, Opinion, Progress, Prospect, Roll,
-        Rules, Wait, Witness, count, had, holdings, is_firm, prospects,
+        Rules, Touch, Wait, Witness, count, had, holdings, is_firm, prospects,
     };
 
     /// Whether to keep a rule of the node's, which the models copy, or to be the mutant without it.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use skidline_sync::wire::{Cell, Mark, Stance, minority, quorum};
 use skidline_sync::{Config, Frame, PerSeat, Seats};
 
-use super::code::{Observation, Roll, Rules, Witness};
+use super::code::{Observation, Roll, Rules, Touch, Witness};
 use super::log::INTERVAL;
 use super::sample::{chance, pick, sample, some};
 use super::timed::seen;
@@ -81,7 +81,7 @@ pub fn stand_still(seats: usize, seeds: Range<u64>) -> Findings {
         let missing = missing.filter(|_| hears_a_quorum);
         let shown = |due, unheard| Observation {
             unheard,
-            hears_a_quorum,
+            touch: if hears_a_quorum { Touch::ByOwnLinks } else { Touch::ByHearsay },
             ..seen(due, PerSeat::from_fn(|_| due), PerSeat::default())
         };
         let mut witnesses = PerSeat::from_fn(|by| Witness::new(by, &Config::default(), rules));
