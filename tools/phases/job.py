@@ -84,6 +84,8 @@ def alternative_name(host: Host) -> str:
 def plan(folder: Path, hosts: list[Host], seconds: int, programs: Path) -> Job:
     if len({it.name for it in hosts}) < len(hosts):
         raise SystemExit("a host may be named only once")
+    if sum(it.role == "database" for it in hosts) != 3:
+        raise SystemExit("there must be three databases: a primary and two standbys")
     if folder.exists():
         raise SystemExit(f"{folder} exists already")
     folder.mkdir(parents=True)

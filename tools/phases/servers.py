@@ -67,22 +67,14 @@ def database(part: Part, given: Namespace) -> None:
         signal.pause()
     until("the primary is filled", lambda: ask(primary, "SELECT count(*) FROM is_filled"))
     league_host(part, "standby", primary.at)
+    for text in ("ALTER SYSTEM SET wal_receiver_timeout = '5s'", "SELECT pg_reload_conf()"):
+        ask(part.host, text)
     heard = time.monotonic()
     while time.monotonic() - heard < FAILOVER_SECONDS:
         heard = time.monotonic() if round_trip_ms(primary.at, 0.5) else heard
         time.sleep(0.25)
-    # Both choose alike: a standby that is promoted meanwhile still says how much it had received.
-    received = "SELECT pg_last_wal_receive_lsn() - '0/0'"
-    best = max(standbys, key=lambda it: int(ask(it, received) or 0))
-    if best == part.host:
-        ask(best, "ALTER SYSTEM SET synchronous_standby_names = '*'")
-        ask(best, "SELECT pg_reload_conf()")
-        print("promoted at", league_host(part, "promote"), flush=True)
-    else:
-        until("the other is promoted", lambda: ask(best, "SELECT pg_is_in_recovery()") == "f")
-        ask(part.host, f"ALTER SYSTEM SET primary_conninfo = 'host={best.name} user=postgres'")
-        ask(part.host, "ALTER SYSTEM SET wal_retrieve_retry_interval = '500ms'")
-        ask(part.host, "SELECT pg_reload_conf()")
+    [other] = [it for it in standbys if it != part.host]
+    print(league_host(part, "succeed", part.host.at, other.at), flush=True)
     signal.pause()
 
 
