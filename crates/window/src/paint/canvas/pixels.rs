@@ -15,8 +15,8 @@ type Dot = (i32, i32, f32);
 pub struct Surface {
     pixmap: Pixmap,
     pixels: Vec<u32>,
-    /// While a pane is drawn: its columns, and the picture that it goes into.
-    pane: (Range<usize>, Option<Pixmap>),
+    /// While a pane is drawn, `pixmap` is only as wide as that. This is its first column, and the picture that it goes into.
+    whole: Option<(usize, Pixmap)>,
     font: FontRef<'static>,
     /// By letter and size.
     glyphs: HashMap<(char, u16), Vec<Dot>>,
@@ -30,7 +30,7 @@ impl Surface {
         Surface {
             pixmap: pixmap.expect("the size is a constant"),
             pixels: Vec::new(),
-            pane: (0..0, None),
+            whole: None,
             font: font.expect("the font is built in"),
             glyphs: HashMap::new(),
         }
@@ -45,23 +45,32 @@ impl Surface {
 
     /// Of what is drawn until [`end_pane`](Surface::end_pane), only the middle shows, and that in these `columns`.
     pub fn begin_pane(&mut self, columns: Range<usize>) {
-        let other = self.pane.1.get_or_insert_with(|| self.pixmap.clone());
-        std::mem::swap(&mut self.pixmap, other);
-        self.pane.0 = columns;
+        let pane = Pixmap::new(columns.len() as u32, HEIGHT as u32).expect("no pane is empty");
+        self.whole = Some((columns.start, std::mem::replace(&mut self.pixmap, pane)));
     }
 
     pub fn end_pane(&mut self) {
-        let (columns, Some(other)) = &mut self.pane else { return };
-        std::mem::swap(&mut self.pixmap, other);
-        let (from, width) = ((WIDTH - columns.len()) / 2 * 4, columns.len() * 4);
-        let rows = self.pixmap.data_mut().chunks_mut(WIDTH * 4).zip(other.data().chunks(WIDTH * 4));
-        for (row, drawn) in rows {
-            row[columns.start * 4..][..width].copy_from_slice(&drawn[from..][..width]);
+        let Some((column, whole)) = self.whole.take() else { return };
+        let pane = std::mem::replace(&mut self.pixmap, whole);
+        let drawn = pane.data().chunks(pane.width() as usize * 4);
+        for (row, drawn) in self.pixmap.data_mut().chunks_mut(WIDTH * 4).zip(drawn) {
+            row[column * 4..][..drawn.len()].copy_from_slice(drawn);
         }
     }
 
+    /// The columns that `pixmap` has, and how many of the picture's it lacks on the left.
+    fn columns(&self) -> (usize, usize) {
+        let width = self.pixmap.width() as usize;
+        (width, (WIDTH - width) / 2)
+    }
+
+    fn shift(&self) -> Transform {
+        Transform::from_translate(-(self.columns().1 as f32), 0.0)
+    }
+
     pub fn backdrop(&mut self, colour: impl Fn(usize) -> Colour) {
-        for (y, row) in self.pixmap.data_mut().as_chunks_mut().0.chunks_mut(WIDTH).enumerate() {
+        let (width, _) = self.columns();
+        for (y, row) in self.pixmap.data_mut().as_chunks_mut().0.chunks_mut(width).enumerate() {
             let [r, g, b] = colour(y).rgb.map(|value| value as u8);
             row.fill([r, g, b, 255]);
         }
@@ -83,11 +92,11 @@ impl Surface {
 
     fn fill_path(&mut self, path: Option<Path>, paint: &Paint) {
         let Some(path) = path else { return };
-        self.pixmap.fill_path(&path, paint, FillRule::Winding, Transform::identity(), None);
+        self.pixmap.fill_path(&path, paint, FillRule::Winding, self.shift(), None);
     }
 
     pub fn rectangle(&mut self, (x, y): Spot, (width, height): Spot, colour: Colour) {
-        if let Some(rect) = Rect::from_xywh(x, y, width, height) {
+        if let Some(rect) = Rect::from_xywh(x - self.columns().1 as f32, y, width, height) {
             let paint = Paint { anti_alias: false, ..paint(colour) };
             self.pixmap.fill_rect(rect, &paint, Transform::identity(), None);
         }
@@ -100,7 +109,9 @@ impl Surface {
 
     pub fn ink(&mut self, (mut x, y): Spot, text: &str, size: u16, colour: Colour) {
         let font = self.font.as_scaled(f32::from(size));
+        let (width, lacking) = self.columns();
         let data = self.pixmap.data_mut();
+        x -= lacking as f32;
         for letter in text.chars() {
             let dots = self.glyphs.entry((letter, size)).or_insert_with(|| {
                 let mut dots = Vec::new();
@@ -117,8 +128,8 @@ impl Surface {
             for &(right, down, coverage) in dots.iter() {
                 let (column, row) =
                     ((x.round() as i32 + right) as usize, (y as i32 + down) as usize);
-                if column < WIDTH && row < HEIGHT {
-                    colour.blend_into(&mut data[(row * WIDTH + column) * 4..], coverage);
+                if column < width && row < HEIGHT {
+                    colour.blend_into(&mut data[(row * width + column) * 4..], coverage);
                 }
             }
             x += font.h_advance(font.glyph_id(letter));
