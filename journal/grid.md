@@ -80,3 +80,40 @@ Three machines and eight karts, over iroh on loopback, for 20 s. One race each, 
 | bots with seats | 8 | 665 to 691 | 2,048 |
 | `--grid 8` | 3 | 194 to 198 | 198 |
 | the same, with three on one couch | 3 | 196 to 224 | 224 |
+
+### Through each interface
+
+By [`data/grid/time.sh`](data/grid/time.sh), in microseconds of the calling thread's CPU. **These are test builds on a busy machine,** so compare within a row, and not between languages:
+C and C# had the library at `opt-level` 2, and Rust and Bevy at 1, which makes a signature 40 times slower. The script's `build` makes release builds, and has not been run.
+
+One seat races 60 frames in a party. The small game has 64 bytes of state and 7 bots, and the large one 1 MiB and 47. Each cell is the middle of five processes, without bots and then with them.
+
+| | | all refreshes | reading the result | scoring it | the cup's table |
+|---|---|---|---|---|---|
+| Rust | small | 28,234, 23,984 | 16,419, 15,530 | 20,793, 21,508 | 8, 54 |
+| | large | 55,204, 55,284 | 15,782, 15,925 | 21,455, 21,655 | 54, 62 |
+| Bevy | small | 57,572, 53,968 | 16,235, 15,884 | 22,159, 22,856 | 17, 13 |
+| | large | 1,762,863, 1,827,344 | 15,776, 15,872 | 21,396, 22,454 | 73, 140 |
+| C | small | 32,534, 31,241 | 354, 335 | 437, 424 | 83, 114 |
+| | large | 91,870, 84,199 | 348, 362 | 434, 459 | 92, 252 |
+| C# | small | 42,601, 43,693 | 1,137, 1,004 | 730, 703 | 1,162, 1,062 |
+| | large | 130,288, 125,726 | 904, 862 | 636, 592 | 1,116, 1,228 |
+
+The five differ by up to 35%, and for the table, which is one cold call, by over ten times. So only a table of 48 lines shows any cost. The order is asked for twice in a race, and adds three bytes and one for each racer to the finish.
+
+A league's calls, as the middle of the race's players. Bevy has Rust's `Member`. C#'s figures include Mono's compiling.
+
+| seats, bytes of choice | the call, in bytes | queueing: Rust, C, C# | reading the call, the seed and the choices |
+|---|---|---|---|
+| 2, none | 863 | 59, 186, 1,209 | 112, 178, 3,202 |
+| 12, none | 2,443 | 52, 118, 608 | 115, 203, 2,308 |
+| 12, 64 each | 3,403 | 52, 121, 825 | 112, 219, 2,831 |
+
+**Painting a couch,** natively, as the middle of 600 frames of eight karts, in a test build. The two rows ran under different loads.
+
+| | one player | two | three |
+|---|---|---|---|
+| a whole picture for each, then cut | 32 ms | 1.9 times that | 2.6 times |
+| only the pane's columns, as now | 19 ms | 1.4 times | 1.7 times |
+
+Not measured: whether three panes hold 60 frames a second in a release build, a couch on the page, and what the count of the queue costs a league at its peak.
