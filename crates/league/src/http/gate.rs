@@ -175,7 +175,6 @@ impl Gate {
         };
         let credentials = credentials.ok_or(Refusal::Unsigned)?;
         let Credentials { key, time, .. } = credentials;
-        self.pressure.handle_age(unix_ms().saturating_sub(time));
         // The signature is most of what a request costs, so one that can't be served goes before that.
         let is_a_newcomer = used_early.is_none() && credentials.copy.is_none();
         if is_a_newcomer && self.nonces.is_swamped() {

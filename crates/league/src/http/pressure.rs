@@ -10,9 +10,7 @@ use super::gate::MOST_PAPERS;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// It begins to refuse entries once a task waits so long for a thread, and refuses the most at the end.
 const LAG_MS: Range<u64> = 50..250;
-/// And so it does once half of the requests are so old when it reads them. They have waited in its sockets, or at the proxy.
-const AGE_MS: Range<u64> = 1000..3000;
-/// And with so many papers in hand.
+/// And so it does with so many papers in hand.
 const PAPERS: Range<u64> = MOST_PAPERS as u64 / 4..3 * MOST_PAPERS as u64 / 4;
 const MOST_PER_CENT: u64 = 95;
 /// With fewer requests open, it is not they who keep it waiting.
@@ -22,8 +20,6 @@ const CROWD: usize = 500;
 pub struct Pressure {
     /// Over about the last ten looks.
     lag_ms: AtomicU64,
-    /// About the median. Each request moves it by one, so those who lie about the time must send half of all.
-    age_ms: AtomicU64,
     open: AtomicUsize,
 }
 
@@ -58,12 +54,6 @@ impl Pressure {
         self.lag_ms.store((7 * self.lag_ms.load(Relaxed) + lag_ms) / 8, Relaxed);
     }
 
-    /// A request was signed so long ago.
-    pub fn handle_age(&self, ms: i64) {
-        let (median, ms) = (self.age_ms.load(Relaxed), ms.clamp(0, AGE_MS.end as i64) as u64);
-        self.age_ms.store(ms.clamp(median.saturating_sub(1), median + 1), Relaxed);
-    }
-
     /// Whether it refuses an entry or a page, with so many `papers` in hand, and then for how many seconds. It goes by lot.
     ///
     /// A refusal costs half as much as an answer. So the more it refuses, the longer they must stay away, or they alone would fill it.
@@ -75,10 +65,8 @@ impl Pressure {
     fn per_cent(&self, papers: usize) -> u64 {
         let share =
             |it: u64, of: Range<u64>| 100 * it.saturating_sub(of.start) / (of.end - of.start);
-        let slow =
-            share(self.lag_ms.load(Relaxed), LAG_MS).max(share(self.age_ms.load(Relaxed), AGE_MS));
-        let slow = if self.open.load(Relaxed) >= CROWD { slow } else { 0 };
-        slow.max(share(papers as u64, PAPERS)).min(MOST_PER_CENT)
+        let lag_ms = if self.open.load(Relaxed) >= CROWD { self.lag_ms.load(Relaxed) } else { 0 };
+        share(lag_ms, LAG_MS).max(share(papers as u64, PAPERS)).min(MOST_PER_CENT)
     }
 }
 
@@ -95,17 +83,4 @@ fn entries_are_refused_only_while_a_crowd_waits_for_the_cores_or_for_receipts() 
     assert_eq!([1, 2, 4].map(|it| refused(0, it * MOST_PAPERS / 4)), [0, 50, MOST_PER_CENT]);
     drop(crowd);
     assert_eq!(refused(1000, 0), 0);
-}
-
-#[test]
-fn old_requests_have_entries_refused_only_if_most_are_so() {
-    let pressure = Pressure::default();
-    let _crowd = Vec::from_iter((0..CROWD).map(|_| pressure.open()));
-    let refused = |ages: [i64; 3]| {
-        ages.into_iter().cycle().take(30_000).for_each(|it| pressure.handle_age(it));
-        pressure.per_cent(0)
-    };
-    assert_eq!(refused([200, 200, i64::MAX]), 0);
-    assert_eq!(refused([i64::MIN, 2000, 2000]), 50);
-    assert_eq!(refused([200; 3]), 0);
 }
