@@ -18,3 +18,5 @@ Which of them show after a hang of 30 s, in the league as it was? Does it come b
 ## The question for the second loan
 
 With twelve copies, so that their CPU is not the limit: does it hold 5,000 races and 5,000 pages a second for 10 minutes? What follows a killed copy and a failover at the most that it holds, and a minute's hang at 2,500? Is the audit clean after those?
+
+Shedding by the age of requests was tried, and is kept as [a patch](data/shedding-by-the-age-of-requests.patch).
