@@ -100,6 +100,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [attacks-on-holders](attacks-on-holders.md) | The same for holders and drops. |
 | [attacks-on-kept-frames-and-queues](attacks-on-kept-frames-and-queues.md) | The same for what a strike keeps, lost prevotes and the longer extra delay. |
 | [attacks-on-leases](attacks-on-leases.md) | Attacks on the league's leases, a record of it under faults, and a second reading of its changed tests. |
+| [attacks-on-the-cliffs-and-the-grid](attacks-on-the-cliffs-and-the-grid.md) | Attacks on closed windows, thin lines, half pace and the grid, and a second reading of their changed tests. |
 | [promises-on-earlier-versions](promises-on-earlier-versions.md), [promises-on-version-5](promises-on-version-5.md), [promises-with-holders](promises-with-holders.md), [promises-after-the-last-mends](promises-after-the-last-mends.md) | Real processes under faults, held to each promise. |
 | [promises-on-every-transport](promises-on-every-transport.md), [promises-past-verdicts](promises-past-verdicts.md) | The same among 2 to 12, over iroh, ICE and TURN too, and the verdicts from before that. |
 | [promises-with-the-new-time-out](promises-with-the-new-time-out.md) | The same on an overloaded machine, after the mends of the time-out and the cup. |
