@@ -50,3 +50,8 @@ A cost of drawing was not run as processes. On a machine with eight runnable thr
 ## Left as it is
 
 A queue of 800 ms still puts its player out. A duel's clock waits for the rival, so a download slows both players. `downlink-stays-full` still fails: it is of when a seat signs, not of its screen.
+
+## A seat that comes back
+
+A longer cushion let a seat take the waits of its own catching up for usual ones. Two seconds after its return it still had 6 or 7 frames more lag: in 1 race of 20 of `back-among-twelve-with-jitter`, and in 2 of 4 with a restart among twelve at 133 ms, for none before.
+While a seat is out, a wait of over 110 ms is now covered and not remembered, like a download's. That mended the first race, on 40 seeds. A new process needs its first peaks, so those count as 208 ms at most, as they once did. That mended the second, on the table's seed.
