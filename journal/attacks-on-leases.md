@@ -9,7 +9,7 @@ A second reader held [the leases](leases.md), the archive, the relays' places an
 |---|---|---|
 | **Any key could declare an outage**, with `--outage`. Mended | A paper for a race that the database lacks, named within the last 2 s, might be for a call that is owed. It was answered 503, and that counted as an outage. So one request un-rated every abandoned race with a silent quorum. Now a race that is saved late is marked by itself. | `a_paper_of_a_race_that_was_never_called_makes_no_outage` |
 | **A player could put its own build in a stranger's roster.** Mended | A call took each life's latest ticket, which may have changed since the match, and the roster has the first seat's build. The gap is one run of the matcher. | `a_ticket_that_has_changed_its_build_since_it_was_matched_is_not_called_with_it` |
-| A race that a restore has lost passes for archived. Open | | [L1101](bugs/L1101-lost-and-then-archived.md) |
+| A race that a restore has lost passes for archived. Mended since | | [L1101](bugs/L1101-lost-and-then-archived.md) |
 
 The first test of the first fault was a duel, and passed: one silent seat of two is no quorum.
 
@@ -51,7 +51,7 @@ But nothing gives a bar the right of way, and a filing that waits for 8 s counts
 
 ## The changed tests
 
-All are as strict as they were, or test what replaced their subject, but for these.
+All are as strict as they were, or test what replaced their subject, but for these, which [have been restored since](collapse.md#the-tests-that-changed).
 
 | | |
 |---|---|

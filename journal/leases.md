@@ -11,7 +11,7 @@ A prototype kept a pool's players in one copy's memory and wrote each race once,
 - **A key's row in `tickets` names its holder**, a *term* of one copy. Only the holder may call the key, and has it in its `Room` for the rest of the visit. An entry then reads nothing and writes nothing.
 - **A call is written when it is made**: the race, the signed call and its keys' rows, in one transaction for all the races of 40 ms. That transaction locks the rows and checks their holder.
 - **A request may name a copy**, inside its signature. Only that process takes it for new, by a set in its memory. Any other copy asks that one. A request that names none has its nonce in the database, as before.
-- **With `--outage`, each copy has an heir**, named in its row of `copies`. If the database takes over 200 ms, a batch of calls is *owed*: it goes into the backlog and to the heir, and goes out once either has it.
+- **With `--outage`, each copy has an heir**, named in its row of `copies`. If the database takes over 200 ms, a batch of calls is *owed*: it goes into the backlog and to the heir, and goes out once the database has it, or both the heir and the copy's own disk.
 - **Taking a lease** is a write to the row. If another live term holds it, the taker first asks that copy to let go, and then writes only if the row's `turn` is still the one that it asked about.
   A copy lets go only of a key whose calls are all in the database, and which it is not just taking or barring. A holder with no `--outage` need not answer.
 - **Ending a term** deletes its row in `copies`, which frees its leases. Anyone may end one that has no heir. One with an heir is ended by that heir, which first stops keeping its calls and then saves those that it has.
@@ -33,11 +33,11 @@ Say that a call is *confirmed* when the database commits it with its keys' rows 
 The rest follows.
 
 - **P91, a key waits for its race.** A holder starts from the row, and knows its own calls. It frees a key at the race's likely end, on a result that it has verified, or when too few seats are left for the race to run.
-  For the last it counts each seat that *may* have the call. A note of a handout can be lost with its copy, so any other copy counts all.
+  For the last it counts each seat that *may* have the call. A note of a handout can be lost with its copy, so any other copy counts all but those that the calling copy has noted as untold, 10 s after the call.
 - **P57, a life is called once.** The row has the key's last 128 lives. In case 4, and after a restore, the row may lack one. Then the life has waited for over 30 s, or since before the copy met this database, and is answered `missed` by its own `waited_ms`.
 - **A bar holds.** The filing is a taking, so no other copy can confirm a call after it. Its own has no guest for the key until it has taken the lease again and read the bars.
 - **P52, a request is good once.** One that names a copy is taken by one process, whose name is never drawn again, and which refuses any time that it has forgotten. No lease or clock comes into it.
-- **P51, a receipt means the commit.** Nothing there has changed.
+- **P51, a receipt means the commit.** Nothing there has changed. A roster that is owed is on its copy's disk, written only once the heir has it, so a start that saves it saves a confirmed call.
 
 Only case 4 goes by clocks, and only by their rates. All other timers say when to stop waiting.
 
@@ -60,10 +60,10 @@ It is written by hand, and is not the code. It has no change of heir, no third c
 
 | | |
 |---|---|
-| With `--outage`, a roster can go out before it is on a disk | It is in two copies' memory. If both die, the race comes back by its signed call, and counts as lost. No design can call races without a database and keep that half of P51, so the switch is off by default. The stack turns it on. |
-| If a copy and its heir die together | Its players wait for `--outage` and a hold. So do the papers that would bar one of them. |
+| With `--outage`, a roster can go out before the database has it | It is with the heir, and in a file of the copy's `--data`, which the next start saves. That costs two flushes for each batch. Only if that disk is lost and the heir dies too does the race come back by its signed call, as lost. The call alone would have done for its result, but not for its page, nor for a race that breaks off. |
+| If a copy and its heir die together | Its players wait for `--outage` and a hold. So do the papers that would bar one of them. That can't be had otherwise: to the rest, those two look just like two that are cut off and still calling. |
 | Copies must reach one another | If they can't, each matches only its own players. With `--outage`, a key that moves between them then waits. |
-| A race that is called off, whose copy has died | Its players may wait for its likely end. |
+| A race that is called off, whose copy died within 10 s of the call | Its players may wait for its likely end. Nobody can know whom it told, short of a commit before each answer. Version 6 went by its notes, and so, by reading, could free the players of a race that was running. |
 
 ## What was not chosen
 

@@ -1,6 +1,6 @@
 # Pools, and what a race costs
 
-[Leases](leases.md) has the design that lets a copy call races from memory. This page has where players wait, and the figures.
+[Leases](leases.md) has the design that lets a copy call races from memory. This page has where players wait, and the first figures. [The causes of its collapse](collapse.md) have been found since, and that page has the later ones.
 
 ## The question for separate machines
 
@@ -15,7 +15,7 @@ Written before they were borrowed. One machine can't say, since the load, the pr
 
 **No goal of capacity was met.** There were 25 virtual machines with 152 cores: three databases, seven copies, three proxies and twelve loads. Other tenants took a tenth to a half of their CPU, and at times the primary had four of its eight cores.
 A round trip took 2 ms when idle and 5 to 15 under load, and a commit 80 ms or more. Copies had `--outage 90 --pool-by-place`. Each row is one run. One more is left out, whose players were still held from the run before.
-The build also refused entries when short of CPU, and its load read the database for the audit. Neither that nor the hosts' script is in the tree yet.
+The build also refused entries when short of CPU, and its load read the database for the audit.
 
 | races a second | besides | what happened |
 |--:|---|---|
