@@ -71,7 +71,16 @@ These are 100 races of seed 1 in `two-crashes-world`, whose lag may be 14.1.
 | the tree, with juries and promises alone | 5.80 | 567 | **14.20** |
 | the tree, with the patch | 2.59 | 217 | **14.11** |
 
-So the lag came with the screen's change, and the wrong guess was that a shorter freeze had cost it. By reading, a stall now fills the cushion up to its cap, where it took only the whole frames under that. To cap it so again is the mend to try.
+So the lag came with the screen's change, and the wrong guess was that a shorter freeze had cost it. A screen may now stay 6 frames behind the newest wait, and on a far network that wait is long with no trouble at all.
+These were then tried in `Cushion`, each by itself, on top of the patch. Only this row was run.
+
+| | median stall % | mean lag |
+|---|--:|--:|
+| a cap of 200 ms, and not 208, which was the first guess | 2.58 | 14.10 |
+| easing back even while frames come late | 2.59 | 14.09 |
+| no wait of over 416 ms is remembered | 2.59 | 14.11 |
+| over 208 ms only after a wait of over 158 | 2.58 | 14.08 |
+| **50 ms behind the newest wait, and not 6 frames, unless that is over 158 ms** | 2.67 | **13.96** |
 
 Every other row but `crash`, which was not run, was within its limits. The lag of `jitter` was 10.75 and of `world` 11.02, for 11.75 and 11.19 before both changes.
 The lab's `faults` and `liars`, the model's `holders`, and the table on its first seeds passed. The table's twenty seeds, the searches and the audit have not run on it.
