@@ -1,23 +1,22 @@
 # The work that is only in the history
 
-These changes to the core were written side by side, and joined minutes before a run of the gate. That run failed, and there was no time for their long suites. Each deals the seeds anew, so all are out, and a race does what it did at `e787e718`: 35 races have the same digest.
-
-**`f745f5df` has them all, on top of `ffbea4ce`.** It has not been compiled, though its core differs from that of `3a327e01` only in small mends. A merge brings nothing. This does:
-
-```sh
-git diff --binary ffbea4ce f745f5df | git apply -3
-```
-
-Take them one at a time, each with the twenty-seed table and `smooth` before the next. Then take the line about `3a327e01` from the top of its page.
+Neither has been through the gate. A merge brings nothing, so use `git cherry-pick`.
 
 | what | commits | gain | what it needs first |
 |---|---|---|---|
-| [Juries](juries.md), [promises](promises-of-jurors.md), no needless strike | [a patch](data/juries/juries-and-promises.patch) | A freeze from 550 to 217 ms, and a frame less lag on `jitter` | [One limit of `smooth`](juries.md#why-it-is-not-in-the-tree), by 0.01 frames. The twenty-seed table |
+| [Juries](juries.md), [promises](promises-of-jurors.md), no needless strike, and a shorter cushion after a short wait | `7f4540d0`, `68597ecd`, `b99c46e5`, `58612068`, on `b53f7945` | A freeze from 550 to 217 ms, and a frame less lag on `jitter` | A released test still wants two rivals where one was enough. With the cushion's change only one row of `smooth` has run, and the twenty-seed table never has. Nor has it run beside half pace or thin lines. The choice of the jury changes the protocol, and the rest does not |
+| A mend of [D1086](bugs/D1086-a-crash-leaves-no-rulings.md) | `4f9958f8` | A player who crashed can run its replay alone | Its tests have never run |
 
-[The second reading](second-reading-of-links-and-lines.md) has each finding in full.
+## How the rest came in
 
-## Not in that commit
+The screen's changes, the quicker admission, closed windows, thin lines and the juries were written side by side, and joined minutes before a run of the gate (`3a327e01`). That run failed, there was no time for their long suites, and all were taken out.
+[The second reading](second-reading-of-links-and-lines.md) has what was then found in them.
 
-| | |
-|---|---|
-| `fe961430` | A mend of D1086, whose tests have never run |
+They came back one at a time, and the twenty-seed table then ran on them together. That found what the first seeds had not:
+
+| found by | what | mended by |
+|---|---|---|
+| [an attack](attacks-on-the-cliffs-and-the-grid.md) | With closed windows, one liar could have every honest seat removed | `e2ee68af` |
+| the table, 1 race of 60 | A far seat that gave back its delay lost an input | `8f85debe` |
+| the table, 1 of 20, and among twelve | A seat that came back took its waits while catching up for usual, and lagged | `b53f7945` |
+| the table, 2 of 20 | A new row demanded a removal that would change no place | The row |
