@@ -4,7 +4,7 @@ Neither has been through the gate. A merge brings nothing, so use `git cherry-pi
 
 | what | commits | gain | what it needs first |
 |---|---|---|---|
-| [Juries](juries.md), [promises](promises-of-jurors.md), no needless strike, and a shorter cushion after a short wait | `7f4540d0`, `68597ecd`, `b99c46e5`, `58612068`, on `b53f7945` | A freeze from 550 to 217 ms, and a frame less lag on `jitter` | A released test still wants two rivals where one was enough. With the cushion's change only one row of `smooth` has run, and the twenty-seed table never has. Nor has it run beside half pace or thin lines. The choice of the jury changes the protocol, and the rest does not |
+| [Juries](juries.md), [promises](promises-of-jurors.md), no needless strike, and a shorter cushion after a short wait | `7f4540d0`, `68597ecd`, `b99c46e5`, `58612068` | A freeze from 550 to 217 ms, and a frame less lag on `jitter` | A released test still wants two rivals where one was enough. With the cushion's change only one row of `smooth` has run, and the twenty-seed table never has. Nor has it run beside half pace or thin lines. The choice of the jury changes the protocol, and the rest does not |
 | A mend of [D1086](bugs/D1086-a-crash-leaves-no-rulings.md) | `4f9958f8` | A player who crashed can run its replay alone | Its tests have never run |
 
 ## How the rest came in
