@@ -209,7 +209,7 @@ Only the lab's real peers sleep so. A game with a display never woke its node fo
 `Session::tick` still runs both halves: its caller has read the socket by then.
 
 **A profile that doesn't fit is ignored without a word.** Names of functions include a hash of how their crate is to be linked. With whole-program LTO in the second build alone a peer took 2.61 and 2.64%, as with no profile.
-So both builds of `tools/pgo` make the same things.
+It happened again when the first build made only `skidline`, and the second the C library too. So both builds of `tools/pgo` make the same things. [density.md](density.md#the-last-table-at-8675b62a) has what it then gained.
 
 ### What a beat touches: not made smaller
 

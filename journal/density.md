@@ -1,7 +1,7 @@
 # How many races one machine holds
 
 The aim: a metro peer within 3 times the CPU of a bare UDP peer and within 8 MB, and 400 races at once on 32 cores with a p99 stall
-of at most 0.1%. **Today none is met, and the machine holds about 100: see the last section.** Before marks and drops the first two
+of at most 0.1%. **Today none is met. The machine holds about 150 at full pace and 250 at half: see the last section.** Before marks and drops the first two
 were met, and it held 200. Unless it says otherwise, figures are from an idle virtual machine with 32 AMD EPYC cores, at `662a19c` built with one code generation unit.
 
 ## The floor
@@ -190,3 +190,72 @@ Then 150 races of the public mix, at their full length: `skidline race scenarios
 | 150, with [one layout of memory](cold-peers.md) | 2.45 | 0.53 | 29 | 36 | 74 | 25 |
 
 At 3% each, 1,200 peers ask for 36 cores. To fill the machine no more than 100 races do, a peer would have to take 2%.
+
+## Refusing to collapse
+
+`race` used to launch a race in every 10 ms, whatever came of it. Now a peer that is usually woken 2.5 ms late tells the launcher. That slows as complaints come, and stops while a tenth of the peers complain.
+It also slows as the machine fills, since a race takes a second to make its weight felt. Its peers take [half pace](half-pace.md) a little before they complain. As many races as there are cores always run, since other programs may be to blame.
+
+The first trial was one run of each row, in races of 20 or 25 s launched 15 ms apart, on a guided build that took 2.35% of a core:
+
+| races | | stall %, median | p99 | lag |
+|--:|---|--:|--:|--:|
+| 150 | full pace, with the slack alone | 5.3 | 14 | 6.5 |
+| 150 | half pace when woken 2.5 ms late | 0.47 | 1.1 | 7.8 |
+| 200 | the same | 16 | 23 | 8.9 |
+| 200 | half pace from the start | 0.34 | 2.0 | 8.4 |
+| 250 | half pace when woken 2.5 ms late | 52 | 66 | 12.0 |
+| 250 | when woken 1.2 ms late | 7.3 | 15 | 8.7 |
+| 400 | 2.5 ms, and held back at a fifth of the peers: 271 ran at once | 9.3 | 29 | 8.7 |
+
+So the slack alone does not hold a machine that is asked for 28 cores, and half pace must come before the collapse: it does not end one. Four things were then changed together, and were not timed one by one.
+Half pace begins at 2 ms, a crowded node wakes for no datagram, launches slow as the machine fills, and they stop at a tenth.
+
+## The last table, at `8675b62a`
+
+**Of the four aims for CPU and races, none is met in three runs of three.** The machine does hold 250 races, where 150 collapsed it.
+
+| aim | three runs | |
+|---|---|---|
+| a peer at 2.0 times the model | 2.39, 2.44, 2.46 by `tools/pgo`. It was 3.1 | missed |
+| a `Player` over ICE at 2.0 | 2.70, 2.58, 2.82, with no profile | missed |
+| 150 races with no added lag, at a p99 stall of 0.25% | 0.28, 0.46, 0.38%, and the second went to half pace | missed |
+| 200 at 0.5% | 0.71, 0.70, 0.71% | missed |
+| 250 at 1.5% | 0.75, 2.68, 0.71% | in two runs of three |
+| a stick's upload at 280 kbit/s | 274, [simulated](half-pace.md#half-pace) | met |
+| nobody put out in 1,000 races of `jitter` at half pace | nobody, though two took a longer delay | met |
+
+All is from one quiet machine with 32 AMD EPYC cores, by `skidline race scenarios/metro.toml --set seconds=40 --races N --floor`, on seed 1. Old is `34e85cc2` in the `dist` profile, and ran alternately with the new.
+Each cell has the three runs in order. The cores waited for their host for 116, 3 and 2 s in the old runs, and 5, 16 and 6 s in the new. *Lab* is `tools/pgo --lab`.
+
+| 12 races of each, side by side | % of a core | its model | times that | saves, of the row above |
+|---|---|---|---|---|
+| old | 2.78, 2.63, 2.82 | that of the next row | 3.13, 3.10, 3.09 | |
+| `dist`, with the sleeping node | 2.43, 2.34, 2.48 | 0.89, 0.85, 0.91 | 2.74, 2.76, 2.72 | 12, 11, 12% |
+| `tools/pgo` | 2.09, 2.04, 2.18 | 0.87, 0.83, 0.89 | 2.39, 2.44, 2.46 | 14, 13, 12% |
+| lab | 1.95, 1.90, 2.02 | 0.83, 0.80, 0.87 | 2.34, 2.37, 2.33 | 7, 7, 7% |
+| lab, at half pace | 1.31, 1.27, 1.32 | 0.83, 0.82, 0.86 | 1.59, 1.55, 1.54 | 33, 33, 34% |
+
+A real `Player`, by `transports metro --ways bare,udp,ice --seconds 15` in the `dist` profile, took 2.07, 1.83 and 1.96% over UDP, and 2.36, 2.02 and 2.28% over ICE. Models beside it took 0.88, 0.78 and 0.81%.
+`search --races 96 --seed 10` took 119, 115 and 118 CPU seconds with `dist`, and 100, 100 and 103 with the profile.
+
+| build | races | at once | % of a core | stall %, median | p99 | woken late ms, p99 race | lag | suspensions | races with C334 |
+|---|--:|---|---|---|---|---|---|---|---|
+| old | 100 | not counted | 3.24, 3.02, 2.99 | 6.4, 0, 0 | 9.7, 0.08, 0.04 | 24, 1.3, 1.4 | 6.5, 6.4, 6.4 | 12, 0, 0 | 100, 0, 0 |
+| old | 150 | not counted | 2.65, 2.69, 2.69 | 41, 33, 12 | 48, 44, 16 | 82, 75, 44 | 9.9, 9.1, 6.6 | 95, 77, 65 | 150, 149, 145 |
+| `tools/pgo` | 150 | all | 1.53, 1.72, 1.64 | 0.24, 0.13, 0.16 | 0.67, 0.38, 0.42 | 4.6, 3.9, 4.0 | 8.0, 7.7, 7.8 | none | 4, 0, 0 |
+| lab | 150 | all | 2.17, 1.52, 2.18 | 0.04, 0.21, 0.17 | 0.28, 0.46, 0.38 | 2.0, 4.2, 2.3 | 6.4, 7.9, 6.4 | none | none |
+| lab, with `TMPDIR` in memory | 150 | all | 2.16, 2.15, 2.15 | 0.04, 0.13, 0.04 | 0.08, 0.41, 0.13 | 1.8, 2.0, 1.6 | 6.4 in each | none | none |
+| lab | 200 | all | 1.56, 1.66, 1.51 | 0.29, 0.38, 0.33 | 0.71, 0.70, 0.71 | 5.1, 7.4, 5.2 | 7.7, 7.9, 7.9 | none | 1, 1, 6 |
+| lab | 250 | all | 1.41, 1.45, 1.41 | 0.45, 1.30, 0.42 | 0.75, 2.68, 0.71 | 8.6, 19, 8.1 | 8.2, 8.4, 8.2 | none | 0, 7, 0 |
+| lab, races of 30 s | 400 | 255, 292, 286 | 1.62, 1.53, 1.55 | 3.2, 6.5, 2.4 | 11, 8.9, 4.1 | 39, 26, 18 | 8.1, 8.0, 7.9 | 72, 0, 0 | 95, 13, 37 |
+
+The checker called no promise broken. [C334](bugs/C334-excuses-pass-for-held.md) is its word for one that held only if a process was held up, as that process says. Which promises those were was not kept.
+An earlier run of the lab build, at `32441e9c`, gave a p99 of 1.51, 1.09 and 1.17% at 150, 200 and 250.
+
+### What stands in the way
+
+- **CPU.** The limit is the model: 2,000 of them would take 18 of the 32 cores. At 250 races the peers take 28, and at 150 and full pace 26. Peers are woken late from about there on, and each wake-up that is half a frame late is a missed refresh.
+  The 1.1% that a peer takes over the model is [cold code](cpu.md#what-a-beat-touches-not-made-smaller), and one more wake-up for its screen.
+- **Holding back is too late.** Asked for 400, it lets in up to 292, and the median race stalls 2 to 6%. That is no collapse, but 250 would stall less. A race that is launched can't be taken back, so it would have to stop by the machine's idle time, before anyone is late. That was not tried.
+- **The disk may be part of it.** With traces in memory, 150 races met the aim in two runs of three.
