@@ -9,7 +9,7 @@ The wrong assumption was that a link is something that two players negotiate. Th
 
 ## What it came to
 
-`tools/phases/run`: 72 real `join` clients in three regions, 27, 116 and 196 ms from the league, with that study's lines, coturn, and 15% hidden. Each run is 27 races of 5 or 6 s. The league is one copy on SQLite, with no TLS.
+[Later runs](full-size.md) have a release build, and many machines. `tools/phases/run`, as it then was: 72 real `join` clients in three regions, 27, 116 and 196 ms from the league, with that study's lines, coturn, and 15% hidden. Each run is 27 races of 5 or 6 s. The league is one copy on SQLite, with no TLS.
 All 216 results of each run verify and have a receipt. [Every run](data/links/runs.txt) is kept.
 
 **The machine was busy**, at a load of 57 to 204 on 32 cores. "Before" is a release build. The rest have the protocol optimised, and the endpoint, the member and the league not at all.

@@ -35,5 +35,7 @@ Counting only the first meeting gains more among settled players, but 42% of the
 
 ## What stands in the way
 
-**Among 24 players in a region the aim is missed, and the mean is a little worse.** No option here reaches it, even with worse rivals. Races end one at a time, so the queue holds only the eight who have just raced. Either they race each other again, or they wait for another race to end.
+With real clients, [660 in a region](full-size.md#at-249-races) queued for 0.9 / 1.9 s, where they had 1.4 / 4.0 with relays as places of their own. So that gain is not the mean's alone. With 24, four runs had 0.45 to 0.48 s at half, and 2.1 to 5.4 at 90%.
+
+**Among 24 players in a region the aim is missed in this world, and the mean is a little worse.** No option here reaches it, even with worse rivals. Races end one at a time, so the queue holds only the eight who have just raced. Either they race each other again, or they wait for another race to end.
 With settled ratings and races of a minute, those 24 wait 10.5 / 20.5 s, for races that span 17 points. More by the square of the wait would make that 5.1 / 5.7 s, for 21 points, but costs large leagues a sixth of their evenness. A league that small might want it as a setting. That was not built.

@@ -1,6 +1,6 @@
 # Where the time goes, on `f667d6cb`
 
-This is the first such table. `f667d6cb` is the work on holders, ICE and the league before it was [joined](join/README.md) to `054b4d11`, the release of version 6.
+This is the first such table, and [a later one](full-size.md) compares with it. `f667d6cb` is the work on holders, ICE and the league before it was [joined](join/README.md) to `054b4d11`, the release of version 6.
 
 **The question for many machines.** One machine holds about 100 races. With 500 to 1,000 live at once, of real `join` clients on three continents, how long does each phase take, does every result hold, and what breaks first?
 
