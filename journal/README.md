@@ -105,6 +105,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [promises-on-every-transport](promises-on-every-transport.md), [promises-past-verdicts](promises-past-verdicts.md) | The same among 2 to 12, over iroh, ICE and TURN too, and the verdicts from before that. |
 | [promises-with-the-new-time-out](promises-with-the-new-time-out.md) | The same on an overloaded machine, after the mends of the time-out and the cup. |
 | [promises-of-the-league](promises-of-the-league.md) | The same for the league, its upgrade and its stack. |
+| [promises-on-0366dbbc](promises-on-0366dbbc.md) | A small part of that check for version 7, with leases and the archive, and what is left of it. |
 | [full-size](full-size.md) | Real clients at 249 and 543 races, through five faults. At the second the league fell behind, and the run's failover failed. |
 | [where-the-time-goes](where-the-time-goes.md) | Real clients on 139 machines: each phase beside its limit, and what breaks first. |
 | [separate-machines](separate-machines.md), [ggrs](ggrs.md), [baseline](baseline.md) | Comparisons. |
