@@ -32,7 +32,7 @@ Its admission [wanted words](bugs/W314-two-restarts-undo-frames.md#beside-holder
 The last is built, since it is just what a holder must do. None of the 627 broke a promise with it. The row `a-late-input-and-two-restarts` has the race.
 The model's claim had to change: a witness has decided the frame, or holds all its cells if it has no drop. It is now made of every settled frame, and not only the last. With the model's usual reach of two frames for an acknowledgement no mutant of this rule broke anything, so it runs with the real reach too.
 
-That still lost more than version 6. After a cut the admission waited a round trip for the others to acknowledge that seat's cells, and after a naming it waited for the strike. Both waits are gone:
+**The code of the rest of this section is at `3a327e01`, and not in the tree.** That still lost more than version 6. After a cut the admission waited a round trip for the others to acknowledge that seat's cells, and after a naming it waited for the strike. Both waits are gone:
 
 - **What is acknowledged after a naming counts,** since a new process takes that over too.
 - **No witness is wanted of a cell that too few hold.** A frame on holders needs half of the members besides the dead for each cell, and the cells of a seat that was cut off have not had them. The wrong guess was that any cell which is signed may have been settled.
