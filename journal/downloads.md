@@ -55,3 +55,4 @@ A queue of 800 ms still puts its player out. A duel's clock waits for the rival,
 
 A longer cushion let a seat take the waits of its own catching up for usual ones. Two seconds after its return it still had 6 or 7 frames more lag: in 1 race of 20 of `back-among-twelve-with-jitter`, and in 2 of 4 with a restart among twelve at 133 ms, for none before.
 While a seat is out, a wait of over 110 ms is now covered and not remembered, like a download's. That mended the first race, on 40 seeds. A new process needs its first peaks, so those count as 208 ms at most, as they once did. That mended the second, on the table's seed.
+But it also changed the cushion of a seat that was still out, and `put-out-once-at-180-ms` then stayed out too long on 1 seed of 20. So the waits are now taken as before while a seat is out, and forgotten in the same way when it is back. Both rows then pass on their 20 seeds, which is weak evidence for faults this rare.

@@ -17,6 +17,7 @@ All are of a fresh clone, on 32 virtual AMD EPYC cores. All but the third had th
 | `3a327e01` | 27 | **Failed,** in the new order, and its table, `smooth` and two searches were ended by hand. C's layout pin, the fuzzers and the audit failed, by [changes to the core](unreleased.md). Three lanes were wrongly taken for failed |
 | `d7e399dc` | 33 | **Failed** in one test of 60 steps: a summary's JSON had grown past 300 bytes. That is mended in the product |
 | `34e85cc2` | 34 | **Passed,** in CI, in the new order |
+| `b53f7945` | 41 | **Failed** in one step, the table, in three races: [what became of them](unreleased.md#how-the-rest-came-in). Other builds and tests ran beside its first 14 minutes, and the machine worked for 73,300 s. The table took 12,000 of them, `smooth` 9,400, the tests' build 7,000 and the tests 4,300 |
 
 ## The run of `d7e399dc`
 
