@@ -26,6 +26,17 @@ fn so_do_holders() {
 }
 
 #[test]
+fn and_promises_that_liars_break() {
+    for seats in 3..=MAX_SEATS {
+        release(lone_liar(Design::on_promises, seats), 0..200).assert_sound(&[OnHolders, Kept]);
+    }
+    release(Design::on_promises(4).forking(), 0..1000).assert_sound(&[OnPromises]);
+    let design = Design::on_promises(8);
+    release(design.liars(minority(8)), 0..300).assert_sound(&[OnPromises, Kept]);
+    release(design.forking(), 0..300).assert_sound(&[OnPromises]);
+}
+
+#[test]
 fn an_admission_waits_for_witnesses_of_words_and_of_holders() {
     for (design, seats) in iproduct!([Design::on_words, Design::on_holders], 3..=MAX_SEATS) {
         replace(design(seats), 0..300).assert_sound(&[Witnessed]);
@@ -90,5 +101,9 @@ fn the_plots_break_no_claim() {
     plots::two_restart_in_a_halt().assert_sound(&[]);
     plots::poor_lines_lack_an_input().assert_sound(&[]);
     plots::a_strike_beside_drops().assert_sound(&[]);
+    plots::a_verdict_is_out_of_reach().assert_sound(&[Drop]);
+    plots::an_heir_holds_what_was_lacked().assert_sound(&[Drop]);
+    plots::jurors_are_at_their_limit().assert_sound(&[Strike]);
+    plots::liars_promise_and_then_lack().assert_sound(&[Drop]);
     plots::a_removal_is_recorded_unheard().assert_sound(&[]);
 }

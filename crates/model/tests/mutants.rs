@@ -169,11 +169,17 @@ mutants! {
     one_witness_will_do breaks FramesHaveWitnesses in a_restart(Design::on_holders(6));
 
     jury_under_a_quorum breaks ADropTakesAQuorum in holders(8, 1);
-    judges_off_the_jury breaks SettledIsFinal in |_| plots::poor_lines_lack_an_input();
+    judges_off_the_jury breaks NoDeadlock in |_| plots::poor_lines_lack_an_input();
     own_verdict_decides breaks NoDeadlock in holders(6, 1);
     one_of_any_jury_is_outvoted breaks ADropTakesAQuorum in holders(6, 0);
     firm_as_if_nobody_were_outvoted breaks SettledIsFinal in |_| plots::a_forked_verdict_tips_the_jury();
     nobody_is_outvoted breaks NoStrikeIsNeeded in |_| silence(Design::on_holders(8), 2, 0);
+
+    one_promise_fewer breaks SettledIsFinal in |_| plots::liars_promise_and_then_lack();
+    promises_past_the_limit breaks NoDeadlock in |_| plots::jurors_are_at_their_limit();
+    a_promise_outweighs_a_verdict breaks SettledIsFinal in runs_of(Design::on_promises(4).liars(1));
+    marks_unnamed breaks SettledIsFinal in |_| plots::a_verdict_is_out_of_reach();
+    an_heir_promises breaks SettledIsFinal in |_| plots::an_heir_holds_what_was_lacked();
 
     one_lacked breaks HadCounts in struck_juror;
     own_word breaks OneRoll in struck_juror;

@@ -61,9 +61,13 @@ class Place:
     def on_the_brink(self):
         return self.arrears >= BRINK
 
-    def on_a_poor_line(self, frame: int) -> bool:
+    def poorness(self, frame: int) -> int:
         just_back = self.returned > FIRST_FRAME and frame - self.returned < 16 * 60
-        return self.arrears > 0 or self.says["extra_delay"] > 0 or just_back
+        return self.says["extra_delay"] + 8 * (self.arrears > 0) + 4 * just_back
+
+
+def deadline_for(seat: int, mark: dict[str, str]) -> int:
+    return DEADLINES[int.from_bytes(bytes.fromhex(mark["deadlines"]), "little") >> 4 * seat & 15]
 
 
 def bits(seats):
@@ -114,18 +118,17 @@ class Roll:
             if not (cell := self.cell(juror, at)):
                 return False
             mark = read(cell[1])
-            deadline = DEADLINES[int.from_bytes(bytes.fromhex(mark["deadlines"]), "little") >> 4 * seat & 15]
-            if at - min(deadline + mark["extra_delay"], DEADLINES[-1]) >= frame:
+            if at - min(deadline_for(seat, mark) + mark["extra_delay"], DEADLINES[-1]) >= frame:
                 return bool(mark["lacked"] >> seat & 1)
 
     def is_dropped(self, seat, frame, played):
-        jury = [juror for juror in sorted(played) if juror != seat and self.places[juror].counted == frame - 1]
+        jurors = {it: self.places[it].poorness(frame - 1) for it in played if self.places[it].counted == frame - 1}
+        jury, outvoted = jurors.keys() - {seat}, 0
         # Up to version 6 every juror judged, and none was outvoted.
-        is_unanimous = self.log.version <= 6
-        for juror in [it for it in jury if self.places[it].on_a_poor_line(frame - 1) and not is_unanimous]:
-            if len(jury) > self.quorum:
-                jury.remove(juror)
-        outvoted = len(jury) > self.quorum and not is_unanimous
+        if self.log.version > 6:
+            poor = sorted((it for it in jurors if jurors[it] > 0), key=lambda it: (-jurors[it], it))
+            jury -= set([it for it in poor if it != seat][: max(0, len(jury) - self.quorum - 1)])
+            outvoted = int(len(jury) > self.quorum)
         return (
             frame not in self.log.kept
             and len(jury) >= max(2, self.quorum - 1)

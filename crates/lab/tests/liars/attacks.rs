@@ -2,7 +2,8 @@
 //! `journal/attacks.md` tells what each did when it was first tried.
 
 use skidline_lab::figures::Figure;
-use skidline_sync::{Change, Frame};
+use skidline_sync::wire::Ruling;
+use skidline_sync::{Change, Frame, RaceResult};
 
 use crate::race::{ALONE, FAR, KILL, NEAR, Race, THREE, lie, seat};
 
@@ -128,7 +129,7 @@ fn lies_about_what_a_seat_holds_undo_nothing_and_stop_no_strike() {
     }
 }
 
-/// Two crash while two far seats are off the jury, so it takes a strike. Those two never find the liar in its way.
+/// Two crash so that it takes a strike. The two far seats never find the liar in its way.
 #[test]
 fn a_liar_that_keeps_changing_its_halt_stops_no_strike() {
     let network = "network = { region = [0, 0, 0, 1, 1, 0, 0, 0], \
@@ -137,6 +138,8 @@ fn a_liar_that_keeps_changing_its_halt_stops_no_strike() {
     let race = Race::run(network, 4, 1, &[&lie("waver", "[5]", "others = [0, 1, 2]"), crashes]);
     let removed = race.rulings(Change::Remove).into_iter().map(|it| it.0);
     assert_eq!((race.cheater(), Vec::from_iter(removed)), (None, vec![seat(6), seat(7)]));
+    let result = RaceResult::from_json(race.record.results[seat(0)].as_ref().unwrap()).unwrap();
+    assert!(result.log.iter().any(|it| matches!(it.body.ballot.value(), Some(Ruling::Strike(_)))));
 }
 
 #[test]

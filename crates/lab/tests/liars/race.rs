@@ -92,7 +92,7 @@ pub fn removed_by(part: &Part) -> Seats {
 pub struct Race {
     pub plan: Plan,
     pub report: Report,
-    record: Record,
+    pub record: Record,
 }
 
 pub fn plan(keys: &str, seconds: u32, seed: u64, faults: &[&str]) -> Plan {

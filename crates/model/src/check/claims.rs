@@ -87,6 +87,8 @@ pub enum Sight {
     Removal,
     /// A frame is released that has too few words.
     OnHolders,
+    /// A frame is released that only promises decide.
+    OnPromises,
     /// A process is replaced whose inputs are in settled frames, and enough others have those.
     Witnessed,
     /// A strike has every input count in some frames.

@@ -9,6 +9,7 @@ mod dice;
 mod heir;
 pub mod plots;
 mod process;
+mod promises;
 mod signed;
 mod strike;
 mod witnesses;
@@ -32,6 +33,8 @@ pub struct Design {
     seats: usize,
     liars: usize,
     releases_on_holders: bool,
+    /// Whether a cell counts on promises too. The liars give every one, whatever they sign afterwards.
+    takes_promises: bool,
     /// Whether a liar signs two streams.
     forks: bool,
     /// How far an acknowledgement reaches beyond its word.
@@ -49,6 +52,7 @@ impl Design {
             seats,
             liars: 0,
             releases_on_holders: false,
+            takes_promises: false,
             forks: false,
             reach: 2,
             frames: 8,
@@ -59,6 +63,11 @@ impl Design {
     /// Release on holders too. Acknowledgements reach only two frames, so that runs come to that limit.
     pub fn on_holders(seats: usize) -> Design {
         Design { releases_on_holders: true, ..Design::on_words(seats) }
+    }
+
+    /// The whole of the library's rules. An acknowledgement must reach beyond all that its giver has signed.
+    pub fn on_promises(seats: usize) -> Design {
+        Design { takes_promises: true, reach: 5, ..Design::on_holders(seats) }
     }
 
     pub fn liars(self, liars: usize) -> Design {

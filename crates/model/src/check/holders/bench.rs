@@ -1,9 +1,9 @@
 //! What a process judges inputs by.
 
 use skidline_sync::wire::{Amendment, Cell, Term};
-use skidline_sync::{Frame, Seat};
+use skidline_sync::{Frame, Seat, Seats};
 
-use super::code::Evidence;
+use super::code::{Evidence, Roll};
 use super::process::Process;
 use super::signed::Public;
 
@@ -13,6 +13,7 @@ pub struct Bench<'a> {
     pub public: &'a Public,
     pub holder: &'a Process,
     pub own: Option<(Seat, Term)>,
+    pub has_promises: bool,
     /// It has every cell that was signed. Only a mutant does.
     pub sees_all: bool,
 }
@@ -29,5 +30,9 @@ impl Evidence for Bench<'_> {
 
     fn own(&self) -> Option<(Seat, Term)> {
         self.own
+    }
+
+    fn promisers(&self, roll: &Roll, seat: Seat) -> Seats {
+        if self.has_promises { self.holder.promisers(self.public, roll, seat) } else { Seats::NONE }
     }
 }

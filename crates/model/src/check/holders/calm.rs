@@ -1,7 +1,7 @@
 //! The calm: the liars fall silent, the living hear one another, and every timer runs out.
 
 use itertools::Itertools;
-use skidline_sync::wire::{Ruling, quorum};
+use skidline_sync::wire::{Ruling, minority, quorum};
 use skidline_sync::{Frame, Seat, Seats};
 
 use super::code::{Progress, count};
@@ -34,7 +34,7 @@ impl World {
                 break;
             }
         }
-        let is_owed = self.has_good_quorum();
+        let is_owed = self.has_good_quorum() && !self.may_lack_promised_verdicts();
         self.run.require(Claim::NoDeadlock, !is_owed);
     }
 
@@ -91,6 +91,15 @@ impl World {
         let is_alive = |id| self.processes.iter().any(|it| it.is_alive && it.id() == id);
         rolls.chain([members]).all(|it| (good & it).len() >= quorum(it.len()))
             && self.vouchers.iter().all(|voters| voters.iter().copied().any(is_alive))
+    }
+
+    /// Whether liars, with the lives that have ended, are over a minority. Their promises may then all stay unsigned.
+    /// Those liars were needed for a quorum, and so could have denied the result in any case.
+    fn may_lack_promised_verdicts(&self) -> bool {
+        let (design, liars) = (self.public.design, self.opening.liars);
+        let ended: Seats =
+            self.processes.iter().filter(|it| !it.is_alive).map(|it| it.seat).collect();
+        design.takes_promises && !liars.is_empty() && (liars | ended).len() > minority(design.seats)
     }
 
     /// Strikes, or else names the seats that a quorum complains of. Says whether it came to either.

@@ -89,18 +89,18 @@ pub fn two_restart_in_a_halt() -> Findings {
     perform(Design::on_holders(4), opening, &steps)
 }
 
-/// Three seats have an extra delay, and the liar's input reaches only half.
+/// Three seats have an extra delay, and the liar's input reaches only one juror, and the seat that is off the jury.
 pub fn poor_lines_lack_an_input() -> Findings {
     let everyone = Seats::first(8).into();
     let opening = Opening { liars: seats("1"), delayed: seats("045"), ..Opening::default() };
     let steps = [
         Sign(everyone, 1),
+        Give(seats("1"), lives("03", ""), 1),
         Give(seats("0234567"), everyone, 8),
         Sign(everyone, 1),
         Sign(everyone, 1),
-        Give(seats("1"), lives("3467", ""), 1),
         Give(seats("0234567"), everyone, 8),
-        Report(everyone, lives("3467", "")),
+        Report(everyone, lives("03", "")),
         Sign(everyone, 1),
     ];
     perform(Design::on_holders(8).liars(1), opening, &steps)
@@ -154,4 +154,80 @@ pub fn a_removal_is_recorded_unheard() -> Findings {
         Learn(lives("012346", "0123456")),
     ];
     perform(Design::on_words(7).liars(1), opening, &steps)
+}
+
+/// Four jurors hold cells whose verdicts they may not sign yet. Then three seats crash, so that a strike needs all the rest.
+pub fn jurors_are_at_their_limit() -> Findings {
+    let (all, everyone) = (Seats::first(8), Seats::first(8).into());
+    let opening = Opening { lagging: seats("1234"), ..Opening::default() };
+    let steps = [
+        Sign(everyone, 1),
+        Give(all, everyone, 8),
+        Sign(everyone, 2),
+        Give(all, everyone, 8),
+        Report(everyone, lives("0", "")),
+        Crash(seats("567").into()),
+        Name(seats("567"), everyone),
+    ];
+    perform(Design::on_promises(8), opening, &steps)
+}
+
+/// Seat 0's input reaches only seat 1, which has the three liars' promises. They may then lack it with the rest.
+pub fn liars_promise_and_then_lack() -> Findings {
+    let everyone = Seats::first(8).into();
+    let opening = Opening { liars: seats("567"), ..Opening::default() };
+    let steps = [
+        Sign(everyone, 1),
+        Give(seats("1234567"), everyone, 8),
+        Give(seats("0"), lives("1", ""), 8),
+        Report(everyone, everyone),
+        Sign(everyone, 3),
+        Give(seats("1234567"), everyone, 8),
+        Report(everyone, everyone),
+    ];
+    perform(Design::on_promises(8).liars(3), opening, &steps)
+}
+
+/// Seat 1 has lacked an input of seat 0's, in a mark that is further on than its acknowledgement reaches.
+pub fn a_verdict_is_out_of_reach() -> Findings {
+    let (all, everyone, only) = (Seats::first(4), Seats::first(4).into(), |it| lives(it, ""));
+    let opening = Opening { liars: seats("3"), ..Opening::default() };
+    let flow = |to_1, to_2| {
+        let gives = [(all, "0"), (seats(to_1), "1"), (seats(to_2), "2")];
+        [Sign(everyone, 1)].into_iter().chain(gives.map(|(of, to)| Give(of, only(to), 8)))
+    };
+    let flows = [("012", "0123"); 3].into_iter().chain([("12", "123"); 2]);
+    let last = [
+        Report(only("2"), only("0")),
+        Sign(everyone, 1),
+        Give(seats("0"), only("1"), 2),
+        Report(only("1"), only("0")),
+        Give(all, only("12"), 8),
+        Report(everyone, everyone),
+    ];
+    let steps = Vec::from_iter(flows.flat_map(|it| flow(it.0, it.1)).chain(last));
+    perform(Design::on_promises(4).liars(1), opening, &steps)
+}
+
+/// Seat 1 lacks an input of seat 0's in its last mark. Its next life has that input, and not the mark.
+pub fn an_heir_holds_what_was_lacked() -> Findings {
+    let (all, everyone, heir) = (Seats::first(4), Seats::first(4).into(), lives("", "1"));
+    let opening = Opening { liars: seats("3"), ..Opening::default() };
+    let steps = [
+        Sign(everyone, 1),
+        Give(all, everyone, 8),
+        Sign(everyone, 2),
+        Give(seats("123"), everyone, 8),
+        Launch(seat(1)),
+        Give(all, heir, 8),
+        Sign(everyone, 1),
+        Admit(seat(1)),
+        Learn(everyone),
+        Give(seats("02"), lives("0", "1"), 8),
+        Report(everyone, heir),
+        Report(heir, lives("0", "")),
+        Give(all, lives("2", "1"), 8),
+        Report(everyone, everyone),
+    ];
+    perform(Design::on_promises(4).liars(1), opening, &steps)
 }

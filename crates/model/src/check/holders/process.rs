@@ -107,13 +107,16 @@ impl Process {
     }
 
     pub fn bench<'a>(&'a self, public: &'a Public, own: Option<StreamId>) -> Bench<'a> {
-        Bench { public, holder: self, own, sees_all: false }
+        let has_promises = own.is_some() && public.design.takes_promises;
+        Bench { public, holder: self, own, has_promises, sees_all: false }
     }
 
     pub fn decide(&mut self, public: &Public) {
         while self.frame() < public.limit {
+            // Its word and its halt go no further than it can sign its verdicts, or anyone can follow.
+            let is_free = self.frame() < public.signable(self.seat) - FARTHEST_VERDICT;
             let roll = self.present(public);
-            let cells = count(&roll, &self.bench(public, Some(self.id())));
+            let cells = count(&roll, &self.bench(public, is_free.then_some(self.id())));
             let Some(cells) = cells.ok().filter(|_| !roll.stands_still()) else { return };
             self.rolls.push(step(&roll, &cells));
         }
@@ -223,12 +226,14 @@ impl Process {
             Some((term, held.min(frame + most)))
         };
         let acknowledges = self.heir.is_past && !is_presence && design.releases_on_holders;
+        let furthest = frame + i32::from(holds.0.into_iter().max().unwrap_or(0));
+        let is_past_its_limit = furthest > public.signable(self.seat) - FARTHEST_VERDICT;
         Report {
             by: self.id(),
             side: self.side,
             height: self.height,
             is_presence,
-            is_stopped: self.is_stopped,
+            is_stopped: self.is_stopped || is_past_its_limit && keeps("promises_past_the_limit"),
             word: self.heir.is_past.then(|| (frame, roll.digest())),
             held: PerSeat::from_fn(|seat| follows(&present, seat)),
             acknowledged: PerSeat::from_fn(|seat| acknowledged(seat).filter(|_| acknowledges)),

@@ -142,9 +142,17 @@ pub struct Public {
     pub obliging: Seats,
     /// Nobody decides a later frame, so that every verdict that a word rests on can be signed.
     pub limit: Frame,
+    /// These seats sign nothing after that frame until a strike, since their games are far behind.
+    pub lagging: (Seats, Frame),
 }
 
 impl Public {
+    /// The last frame that `seat` may sign.
+    pub fn signable(&self, seat: Seat) -> Frame {
+        let is_held = self.lagging.0.contains(seat) && self.log().lineup.turn() == 0;
+        if is_held { self.lagging.1 } else { Frame::NEVER }
+    }
+
     pub fn log(&self) -> &Log {
         self.logs.last().expect("the race has started")
     }

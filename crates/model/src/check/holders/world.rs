@@ -8,7 +8,7 @@ use skidline_sync::{Change, Frame, PerSeat, Seat, Seats, Why};
 use super::Design;
 use super::code::{Halt, Progress, Roll, had};
 use super::process::{Grounds, Process, step};
-use super::signed::{BASE, Group, Log, Public, Step};
+use super::signed::{BASE, FARTHEST_VERDICT, Group, Log, Public, Step};
 use super::strike::{Voter, is_kept};
 use crate::check::log::{admission, start};
 use crate::check::sample::{Run, chance, one, pick, some};
@@ -22,6 +22,8 @@ pub struct Opening {
     /// How many inputs of each seat were dropped just before the base. Thirty have suspended it.
     pub drops: PerSeat<i32>,
     pub delayed: Seats,
+    /// Those whose games are too far behind for them to sign much more.
+    pub lagging: Seats,
     /// Once suspended, these are removed, and those are readmitted.
     pub doomed: Seats,
     pub welcome: Seats,
@@ -29,6 +31,13 @@ pub struct Opening {
     pub far_side: Group,
     /// What the liars' marks are drawn from.
     pub seed: u64,
+}
+
+impl Opening {
+    /// A mark with no verdicts.
+    fn blank(&self, seat: Seat) -> Mark {
+        Mark { extra_delay: self.delayed.contains(seat).into(), ..Mark::default() }
+    }
 }
 
 /// A frame that some game has been given.
@@ -71,8 +80,7 @@ impl World {
         while base.frame() < BASE {
             let cell = |seat| {
                 let is_dropped = (2..2 + opening.drops[seat]).contains(&(BASE - base.frame()));
-                let mark =
-                    Mark { extra_delay: opening.delayed.contains(seat).into(), ..Mark::default() };
+                let mark = opening.blank(seat);
                 (base.active().contains(seat) && !is_dropped).then_some(Cell { value: 0, mark })
             };
             base = step(&base, &PerSeat::from_fn(cell));
@@ -82,8 +90,9 @@ impl World {
         let log = Log { lineup, strikes: Vec::new(), admitted: PerSeat::default(), spares: BASE };
         let (streams, reports) = Default::default();
         let (logs, obliging, limit) = (vec![log], opening.liars, Frame::NEVER);
+        let lagging = (opening.lagging, BASE + FARTHEST_VERDICT);
         let mut world = World {
-            public: Public { design, streams, logs, reports, obliging, limit },
+            public: Public { design, streams, logs, reports, obliging, limit, lagging },
             rng: Rng::with_seed(opening.seed),
             opening,
             base,
@@ -195,14 +204,10 @@ impl World {
         self.processes.push(Process::new((seat, term), side, self.base.clone()));
     }
 
-    /// A mark with no verdicts.
-    fn blank(&self, seat: Seat) -> Mark {
-        Mark { extra_delay: self.opening.delayed.contains(seat).into(), ..Mark::default() }
-    }
-
     pub fn sign(&mut self, index: usize, due: Frame) {
         let (mark, (seat, term)) =
-            (self.blank(self.processes[index].seat), self.processes[index].id());
+            (self.opening.blank(self.processes[index].seat), self.processes[index].id());
+        let due = due.min(self.public.signable(seat));
         let (process, Opening { doomed, welcome, .. }) =
             (&mut self.processes[index], &self.opening);
         while process.is_admitted(&self.public) && self.public.stream((seat, term)).signed() < due {
@@ -212,7 +217,7 @@ impl World {
     }
 
     fn lie(&mut self, liar: Seat, due: Frame) {
-        let (blank, &Opening { doomed, welcome, .. }) = (self.blank(liar), &self.opening);
+        let (blank, &Opening { doomed, welcome, .. }) = (self.opening.blank(liar), &self.opening);
         let ready = Terms::from_fn(|it| welcome.contains(it).then(|| self.public.log().latest(it)));
         let mark = Mark { unheard: doomed, expired: doomed, ready, ..blank };
         let (rng, stream) = (&mut self.rng, &mut self.public.streams[liar][0]);
@@ -327,6 +332,10 @@ impl World {
         }
         run.note(Sight::Drop, !roll.dropped().is_empty());
         run.note(Sight::OnHolders, grounds == Grounds::Holders);
+        run.note(
+            Sight::OnPromises,
+            public.design.takes_promises && process.needs_promises(public, &before),
+        );
         run.note(
             Sight::Readmission,
             roll.active().iter().any(|it| roll.since(it) == Some(frame + 1)),

@@ -54,6 +54,18 @@ fn a_peer_that_has_ended_says_so_and_signs_no_more() {
     assert_eq!((rig.node.status(), signing_term(&rig.node.facts())), (crate::Status::Ended, None));
 }
 
+/// No verdict on frame 101 is signed. For its own cell this peer has no promise of its own.
+#[test]
+fn a_frame_is_decided_on_the_promises_of_five_jurors_that_know_no_naming() {
+    let decided = |(by, is_stopped)| {
+        let mut rig = Rig::racing(100);
+        rig.say("01234567", 101, prompt()).clock_at(101);
+        rig.acknowledge(by, (100, "01234567"), |its| its.pledge.is_stopped = is_stopped);
+        rig.node.attendance.history().frame().0
+    };
+    assert_eq!([("12345", false), ("1234", false), ("12345", true)].map(decided), [101, 100, 100]);
+}
+
 impl Rig {
     /// These seats report that they have decided `frame` as this peer has, and hold no more.
     pub fn word(&mut self, by: &str, frame: i32) -> &mut Rig {

@@ -110,12 +110,15 @@ fn every_input_counts_in_a_frame_that_a_strike_has_kept() {
 }
 
 #[test]
-fn seats_on_poor_lines_are_off_the_jury_while_more_than_a_quorum_remain() {
-    let jury = |delayed| {
+fn the_worst_line_is_off_the_jury_while_a_quorum_remain_and_one_to_outvote() {
+    let jury = |(delayed, worse)| {
         let streams = Streams::up_to(12).mark(delayed, 9, |mark| mark.extra_delay = 1);
-        streams.history(9).roll().jury(seat(7))
+        streams.mark(worse, 9, |mark| mark.extra_delay = 2).history(9).roll().jury(seat(7))
     };
-    assert_eq!(["", "37", "146"].map(jury), ["0123456", "012456", "02356"].map(seats));
+    assert_eq!(
+        [("", ""), ("3", "7"), ("146", ""), ("14", "6")].map(jury),
+        ["0123456", "012456", "023456", "012345"].map(seats)
+    );
     let dropped = Streams::up_to(30).lacked_by("0123456");
     let judges = |frame| dropped.history(frame).roll().jury(seat(0)).contains(seat(7));
     assert_eq!([13, 14].map(judges), [false, true], "it has to make up for a drop");
