@@ -87,6 +87,7 @@ pub const ROWS: &[Row] = &[
     row("R10", "back-among-twelve-with-jitter", &[]).slow(20),
     row("R643", "twelve-sticks-and-a-deaf-seat", &[]).slow(4),
     row("R331", "two-gaps-at-once", &[AtMost(BystanderFreezeMs, 100.0)]),
+    row("R331", "two-crashes-across-the-world", &[AtMost(BystanderFreezeMs, 300.0)]),
     row("C4", "heard-only-by-a-dead-seat", &[]),
     // A seat that comes back from behind a full uplink costs no other an input.
     row(

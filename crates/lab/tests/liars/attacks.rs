@@ -135,7 +135,11 @@ fn a_liar_that_keeps_changing_its_halt_stops_no_strike() {
     let network = "network = { region = [0, 0, 0, 1, 1, 0, 0, 0], \
         delay_ms = [[25, 150], [150, 25]], jitter_ms = 5 }";
     let crashes = "{ kind = 'kill', seats = [6, 7], at_s = 2 }";
-    let race = Race::run(network, 4, 1, &[&lie("waver", "[5]", "others = [0, 1, 2]"), crashes]);
+    // Only the liar has their last inputs in time, so verdicts can't decide those.
+    let split = "{ kind = 'cut', seats = [6, 7], others = [0, 1, 2, 3, 4], at_s = 1.8, for_s = 1 }, \
+        { kind = 'delay', seats = [5], ms = 150, at_s = 1.7, for_s = 0.6 }";
+    let race =
+        Race::run(network, 4, 1, &[&lie("waver", "[5]", "others = [0, 1, 2]"), crashes, split]);
     let removed = race.rulings(Change::Remove).into_iter().map(|it| it.0);
     assert_eq!((race.cheater(), Vec::from_iter(removed)), (None, vec![seat(6), seat(7)]));
     let result = RaceResult::from_json(race.record.results[seat(0)].as_ref().unwrap()).unwrap();
