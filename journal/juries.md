@@ -1,7 +1,5 @@
 # Who is on the jury, and how many are outvoted
 
-**Its code is [a patch](data/juries/juries-and-promises.patch), and [not in the tree](juries.md#why-it-is-not-in-the-tree).**
-
 This follows [who can drop an input](drops.md). The rules are in [the wire](../docs/wire.md#verdicts). The argument is as before, since it holds for any jury and `x` that the roll fixes.
 
 ## The problems
@@ -55,12 +53,12 @@ Three silent seats can't be told from one that has died and two that had its inp
 The brief says that an input counts once it is received. Version 6 needed one such rival, one outvoted juror makes that two among six or more, and room would make it three in the most usual race of all.
 It also lets a gang choose between two and three honest jurors for a drop, which no liar of the lab has tried. Three lines seldom fail in one frame, and the population above gained nothing from it.
 
-In the patch the test of a dying peer's last inputs wants two rivals among eight, as in the tree, and also one among four or five, where nobody is outvoted.
+The test of a dying peer's last inputs wants two rivals among eight, as before, and also one among four or five, where nobody is outvoted.
 Three silences take a strike.
 
-## Why it is not in the tree
+## A limit that it first missed
 
-The patch is of `0366dbbc`, and has the worst line first, the spare juror, no needless strike and promises. It misses one limit of `smooth` by 0.01 frames, and no limit was to be raised.
+*The patch* below is the worst line first, the spare juror, no needless strike and promises. It missed one limit of `smooth` by 0.01 frames, and no limit was to be raised.
 These are 100 races of seed 1 in `two-crashes-world`, whose lag may be 14.1.
 
 | | median stall % | median freeze, ms | mean lag |
@@ -81,6 +79,8 @@ These were then tried in `Cushion`, each by itself, on top of the patch. Only th
 | no wait of over 416 ms is remembered | 2.59 | 14.11 |
 | over 208 ms only after a wait of over 158 | 2.58 | 14.08 |
 | **50 ms behind the newest wait, and not 6 frames, unless that is over 158 ms** | 2.67 | **13.96** |
+
+The last is built. What follows was run before it.
 
 Every other row but `crash`, which was not run, was within its limits. The lag of `jitter` was 10.75 and of `world` 11.02, for 11.75 and 11.19 before both changes.
 The lab's `faults` and `liars`, the model's `holders`, and the table on its first seeds passed. The table's twenty seeds, the searches and the audit have not run on it.

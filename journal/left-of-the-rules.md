@@ -1,7 +1,7 @@
 # What failed in the first join of the rules
 
 [Closed windows](closed-windows.md), the quicker admission of [the attacks](attacks-on-version-7.md), [juries](juries.md) and [promises](promises-of-jurors.md) were first joined at `3a327e01`, where the gate did not pass.
-The first two have since come in. [The others](juries.md#why-it-is-not-in-the-tree) have not.
+They have since come in, but for [two outvoted jurors](juries.md#why-two-are-not-outvoted).
 
 [D1086](bugs/D1086-a-crash-leaves-no-rulings.md) has a mend at `fe961430`, whose tests have never run. By reading, a write of the rulings that is still with the disk can bring the file back after the result is saved, so that must be waited for.
 

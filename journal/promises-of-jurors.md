@@ -1,7 +1,5 @@
 # A cell is firm on its jurors' promises
 
-**Its code is [a patch](data/juries/juries-and-promises.patch), and [not in the tree](juries.md#why-it-is-not-in-the-tree).**
-
 ## The problem
 
 A frame stands once its cells have [enough holders](holders.md), and are firm. Acknowledgements go in every report. But a verdict is signed, and each change of a mark costs a signature, so a juror signs a frame or two after a stream *usually* comes.

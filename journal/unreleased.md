@@ -12,7 +12,7 @@ Take them one at a time, each with the twenty-seed table and `smooth` before the
 
 | what | commits | gain | what it needs first |
 |---|---|---|---|
-| [Juries](juries.md), [promises](promises-of-jurors.md), no needless strike | [a patch](data/juries/juries-and-promises.patch) | A freeze from 550 to 217 ms, and a frame less lag on `jitter` | [One limit of `smooth`](juries.md#why-it-is-not-in-the-tree), by 0.01 frames. The twenty-seed table |
+| [Two outvoted jurors](juries.md#why-two-are-not-outvoted) | `7187342a` | Three lines that fail at once freeze the rest for 81 ms, and not 542 | It lost: an input would need three witnesses |
 
 [The second reading](second-reading-of-links-and-lines.md) has each finding in full.
 
