@@ -44,8 +44,8 @@ Two released tests demanded the hole. In `resigned-and-recovered` a seat that is
 A test of the roll had `expired` remove no active seat, which it now demands of version 6 alone.
 
 The row first demanded that any result removes both seats, on 7 seeds. On 20 that failed twice. In the race that was traced, seat 6 had crossed the line on its own inputs, and was struck 6 frames later.
-No finish has ever waited for such a seat, and a removal would leave it its place. So the row now spares just that case.
-The checker spared it too, but went by how far the race had signed. It now also goes by the seat's own inputs, which in a stall are further on.
+No finish has ever waited for such a seat, and a removal would leave it its place. In two others it had signed every frame of the race, and the result came before it was back. The row now spares just those cases.
+The checker spared them too, but went by how far the race had signed. It now also goes by the seat's own inputs, which in a stall are further on.
 
 ## What is left
 

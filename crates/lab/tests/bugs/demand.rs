@@ -24,7 +24,7 @@ pub enum Demand {
     Keeps(&'static [usize]),
     /// There is a result, and it removes this seat.
     Removes(usize),
-    /// Any result removes these, but for one that drove over the line and was then put out. No finish waits for its window.
+    /// Any result removes these, but for one that drove over the line, and took no part after that. No finish waits for its window.
     KeepsNone(&'static [usize]),
     /// Some game is told of a ruling on this seat.
     RuledOn(usize),
@@ -100,7 +100,8 @@ impl Demand {
             Demand::Removes(it) => (!removed.contains(seat(it))).then(|| "not removed".into()),
             Demand::KeepsNone(gone) => {
                 let statement = statements.next()?;
-                let kept = (seats(gone) - removed).filter(|it| !went_out_past_the_line(race, statement, it));
+                let is_spared = |seat| went_past_the_line(race, statement, seat);
+                let kept = (seats(gone) - removed).filter(|it| !is_spared(it));
                 (!kept.is_empty()).then(|| format!("{kept:?} are kept"))
             }
             Demand::RuledOn(it) => {
@@ -278,19 +279,22 @@ fn settled_otherwise(race: &Race) -> Option<String> {
     })
 }
 
-/// Whether an input of the seat's counted as its kart crossed the line, and the last ruling on it puts it out after that.
-fn went_out_past_the_line(race: &Race, statement: &Statement, seat: Seat) -> bool {
-    let Some(line) = skidline_kart::Race::times(&statement.payload)[seat.index()] else {
-        return false;
-    };
-    race.honest().iter().any(|by| {
-        let counted = |it: &Entry| matches!(it, Entry::Settle { frame, inputs, .. } if *frame == line && inputs[seat].is_some());
-        let mut rulings = race.entries(by).filter_map(|it| match it {
-            Entry::Ruling(it) if it.seat == seat => Some(it),
-            _ => None,
-        });
-        race.entries(by).any(counted)
-            && race.entries(by).any(|it| matches!(it, Entry::End(end) if end.outcome == trace::Outcome::Finished))
-            && rulings.next_back().is_some_and(|it| it.kind == Change::Suspend && it.frame > line)
-    })
+/// Whether the seat's input counted as its kart crossed the line, and it was then put out, or came back too late to sign another.
+fn went_past_the_line(race: &Race, statement: &Statement, seat: Seat) -> bool {
+    let times = skidline_kart::Race::times(&statement.payload);
+    let Some(line) = times[seat.index()] else { return false };
+    let entries = || race.honest().iter().flat_map(|by| race.entries(by));
+    let has_counted = entries().any(|it| match it {
+        Entry::Settle { frame, inputs, .. } => *frame == line && inputs[seat].is_some(),
+        _ => false,
+    });
+    let rulings = entries().filter_map(|it| match it {
+        Entry::Ruling(it) if it.seat == seat => Some(it),
+        _ => None,
+    });
+    let last = rulings.max_by_key(|it| (it.frame, it.kind == Change::Readmit));
+    let is_out = last.is_some_and(|it| it.kind == Change::Suspend && it.frame > line);
+    let mut last_life =
+        race.entries(seat).rev().take_while(|it| !matches!(it, Entry::Start { .. }));
+    has_counted && (is_out || !last_life.any(|it| matches!(it, Entry::Input { .. })))
 }
