@@ -209,7 +209,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D1040. A takeover of a data folder failed when another taker's move ended late](D1040-a-move-ends-after-its-door-is-shut.md) | fixed, but for a move that the system holds up for a whole takeover | None |
 | [D1042. A launch that was paused for half a second got past the seat's lock](D1042-a-paused-launch-gets-past-the-lock.md) | fixed | None |
 | [D1082. Feeds that withhold only the result can cost a spectator the result](D1082-feeds-that-withhold-the-result.md) | open | None |
-| [D1086. A player who crashed, and never got back, can't run its own replay](D1086-a-crash-leaves-no-rulings.md) | open | None |
+| [D1086. A player who crashed, and never got back, can't run its own replay](D1086-a-crash-leaves-no-rulings.md) | fixed | One synced file in each race |
 | [D1410. Two seats in one folder write one trace](D1410-two-seats-share-a-trace.md) | open | None |
 | [D1090. After a glitch at the finish, only the wrong state may be saved](D1090-one-state-of-a-glitch-at-the-finish.md) | open | None |
 

@@ -140,6 +140,11 @@ impl Tenancy {
         self.store_rulings(DataFolder::rulings_path, rulings)
     }
 
+    /// For when the result is saved, which has them all. It does no harm if they stay.
+    pub fn forget_rulings(&self) {
+        let _ = self.at_home(|home, _| fs::remove_file(home.rulings_path()).or(Ok(())));
+    }
+
     fn store_rulings(
         &self,
         path_in: impl Fn(&DataFolder) -> PathBuf,

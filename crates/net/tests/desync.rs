@@ -102,7 +102,9 @@ fn an_even_split_is_found_though_nobody_waits_for_the_ending() {
 #[test]
 fn the_folder_of_a_removed_player_is_enough() {
     let root = tempfile::tempdir().unwrap();
-    let folders = race(root.path(), 1, |all| all[0].join("rulings.json").exists());
+    let rulings = |folder: &Path| std::fs::read_to_string(folder.join("rulings.json"));
+    let folders =
+        race(root.path(), 1, |all| rulings(&all[0]).is_ok_and(|it| it.contains("divergent")));
     let said = report(root.path(), &folders[..1]);
     assert!(said.contains(&format!("\n0: {FOUND}")), "{said}");
 }

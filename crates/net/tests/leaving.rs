@@ -100,7 +100,6 @@ fn a_duellist_who_is_dropped_leaves_politely_and_the_other_wins() {
 }
 
 #[test]
-#[should_panic = "known issue D1086"]
 fn one_who_stops_as_in_a_crash_leaves_the_rulings_that_its_replay_needs() {
     let folder = tempfile::tempdir().unwrap();
     let players = thread::scope(|scope| {
@@ -110,7 +109,7 @@ fn one_who_stops_as_in_a_crash_leaves_the_rulings_that_its_replay_needs() {
     let key = players[0].roster().key(players[0].seat()).unwrap().to_string();
     players.into_iter().for_each(Player::abandon);
     let rulings = DataFolder::new(folder.path().join(key)).rulings_path();
-    assert!(rulings.exists(), "known issue D1086");
+    assert!(rulings.exists());
 }
 
 #[test]
