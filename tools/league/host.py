@@ -111,10 +111,14 @@ def promote() -> float:
 
 
 def succeed(own: str, other: str) -> str:
-    while any(sql("SELECT count(*) FROM pg_stat_wal_receiver WHERE status = 'streaming'", it) != "0" for it in (own, other)):
+    # The other may have chosen first, and follow this one already.
+    follows = f"""SELECT count(*) FROM pg_stat_wal_receiver
+        WHERE status = 'streaming' AND sender_host || ':' || sender_port NOT IN ('{own}', '{other}')"""
+    while any(sql(follows, it) != "0" for it in (own, other)):
         time.sleep(0.1)
     has = "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() - '0/0' ELSE 1e30 END"
-    if max((own, other), key=lambda it: (float(sql(has, it)), it)) == own:
+    is_followed = sql("SELECT count(*) FROM pg_stat_replication") != "0"
+    if is_followed or max((own, other), key=lambda it: (float(sql(has, it)), it)) == own:
         return f"promoted at {promote()}"
     configure("primary_conninfo", url(other))
     return f"follows {other}"

@@ -5,12 +5,15 @@ import json
 import lzma
 import random
 import re
+import signal
 import socket
 import ssl
 import subprocess
+import threading
 import time
 import urllib.request
 from argparse import Namespace
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
@@ -26,6 +29,9 @@ LINE = re.compile(r'(\S+Z) +\w+ skidline::\w+: (\w+)(?: race="(\w+)")?(?: ms=(\d
 BETWEEN_SECONDS = 6
 # After its last race is due, for a result that a fault holds up and its receipt.
 GRACE_SECONDS = 90
+# Of reads of the league at the end, by race. After so many in all it is down, and asking on would only keep the host.
+FAILURES: Counter[str] = Counter()
+MOST_FAILURES = 80
 
 
 @dataclass
@@ -59,9 +65,11 @@ def home(part: Part, given: Namespace) -> None:
     began = max(given.at, time.time())
     players = launch(part, given, began)
     closing = began + given.ramp + (given.races - 1) * (job.seconds + BETWEEN_SECONDS)
+    is_cut_short = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: is_cut_short.set())
     while left := [it for it in players if it.process.poll() is None]:
         for it in left:
-            if time.time() > closing + job.seconds + GRACE_SECONDS:
+            if is_cut_short.is_set() or time.time() > closing + job.seconds + GRACE_SECONDS:
                 it.process.kill()
             elif time.time() > closing and not it.was_stopped and it.is_stranded():
                 it.process.terminate()
@@ -153,9 +161,12 @@ def counted(part: Part, race: str) -> str | None:
     trust = ssl.create_default_context(cafile=part.job.folder / "proxy.pem")
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust))
     for _ in range(10):
+        if FAILURES.total() >= MOST_FAILURES:
+            break
         with suppress(OSError):
             return identity(
                 opener.open(f"https://{part.job.proxy_for(part.host).at}/v1/races/{race}/result", timeout=10).read()
             )
+        FAILURES[race] += 1
         time.sleep(1)
     return None
