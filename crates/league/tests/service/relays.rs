@@ -6,7 +6,7 @@ use skidline_league::{League, Settings};
 use skidline_league_client::{Call, Entry, Error, ICE, Relay, RelayRequest, Seeker, Step, unix_ms};
 use skidline_net::fresh_key;
 use skidline_webrtc::IceServer;
-use tokio::net::{TcpListener, UdpSocket};
+use tokio::net::{TcpListener, TcpSocket, UdpSocket};
 
 use crate::field::*;
 
@@ -117,12 +117,26 @@ async fn relays_that_could_not_work_are_refused_at_the_start() {
     }
 }
 
+/// A port that is held for TCP too. A player times that next, and another test might listen there.
+async fn silent_port() -> (UdpSocket, TcpSocket) {
+    loop {
+        let udp = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let tcp = TcpSocket::new_v4().unwrap();
+        if tcp.bind(udp.local_addr().unwrap()).is_ok() {
+            return (udp, tcp);
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_player_whom_no_relay_answers_is_told_so_and_races_once_one_does() {
-    let silent = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let (silent, _held) = silent_port().await;
     let field = with_relays(&format!("--relay a=turn:{}", silent.local_addr().unwrap())).await;
     let mut seeker = Seeker::new(&field.copies[0], &fresh_key(), entry(""));
-    assert!(matches!(seeker.step().await, Ok(Step::HeldUp(Error::NoRelay))));
+    match seeker.step().await.unwrap() {
+        Step::HeldUp(error) => assert!(matches!(error, Error::NoRelay), "{error}"),
+        _ => panic!("the player is not held up"),
+    }
     answer(silent, 0);
     let its_call = async { while !matches!(seeker.step().await.unwrap(), Step::Called(..)) {} };
     assert!(tokio::join!(seek(&field, entry("")), its_call).0.input_delay.is_some());
