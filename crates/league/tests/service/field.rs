@@ -18,7 +18,7 @@ use skidline_sync::{
     SecretKey, Why,
 };
 use tempfile::TempDir;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::requests::{send, text};
@@ -359,13 +359,21 @@ pub async fn serve(settings: &Settings) -> (String, Client) {
 }
 
 async fn start(settings: &Settings) -> (String, Client, AbortHandle) {
-    let (league, listener) = (
-        League::open(settings.clone()).await.unwrap(),
-        TcpListener::bind("127.0.0.1:0").await.unwrap(),
-    );
+    let (league, listener) = (League::open(settings.clone()).await.unwrap(), listen().await);
     let url = format!("http://{}", listener.local_addr().unwrap());
     let client = Client::new(http_client(None).unwrap(), &url, league.public_key());
     (url, client, tokio::spawn(league.serve(listener)).abort_handle())
+}
+
+/// On Linux no other test gets its port until this one ends. Players and copies go on asking there once it is closed.
+pub async fn listen() -> TcpListener {
+    let claim = TcpSocket::new_v4().unwrap();
+    claim.set_reuseaddr(true).unwrap();
+    claim.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = claim.local_addr().unwrap();
+    let claim = Some(claim).filter(|_| cfg!(target_os = "linux"));
+    tokio::spawn(async { (claim, std::future::pending::<()>().await) });
+    TcpListener::bind(address).await.unwrap()
 }
 
 pub async fn pool_of(settings: &Settings) -> sqlx::AnyPool {

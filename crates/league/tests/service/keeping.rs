@@ -10,7 +10,6 @@ use skidline_league_client::{
 use skidline_net::DataFolder;
 use skidline_sync::{Frame, Seats};
 use tempfile::TempDir;
-use tokio::net::TcpListener;
 
 use crate::field::*;
 
@@ -97,7 +96,7 @@ async fn the_two_files_of_a_league_that_was_stopped_have_all_that_it_confirmed()
     let kept = Kept::finished(field.race().await);
     kept.hand_in(&field).await;
     let league = League::open(field.settings.clone()).await.unwrap();
-    league.serve_until(TcpListener::bind("127.0.0.1:0").await.unwrap(), async {}).await.unwrap();
+    league.serve_until(listen().await, async {}).await.unwrap();
     let backup = tempfile::tempdir().unwrap();
     for name in ["league.key", "league.sqlite"] {
         // To open the file in this process would let go of SQLite's locks on it, which only the field would mind.

@@ -8,7 +8,6 @@ use skidline_league_client::{Client, Credentials, RaceState, http_client, unix_m
 use skidline_net::fresh_key;
 use skidline_protocol::wire::{Ruling, Strike};
 use skidline_sync::{Frame, Outcome, Seats};
-use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use crate::field::*;
@@ -193,7 +192,7 @@ async fn a_hearing_is_rated_anew_though_the_copy_that_turned_players_away_dies()
     field.until_rated(&race).await;
     field.sql("UPDATE races SET due = due + 3600000").await;
     let third = League::open(field.settings.clone()).await.unwrap();
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = listen().await;
     let url = format!("http://{}", listener.local_addr().unwrap());
     let client = Client::new(http_client(None).unwrap(), &url, third.public_key());
     field.sql("ALTER TABLE league RENAME TO away").await;

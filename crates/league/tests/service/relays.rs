@@ -6,7 +6,7 @@ use skidline_league::{League, Settings};
 use skidline_league_client::{Call, Entry, Error, ICE, Relay, RelayRequest, Seeker, Step, unix_ms};
 use skidline_net::fresh_key;
 use skidline_webrtc::IceServer;
-use tokio::net::{TcpListener, TcpSocket, UdpSocket};
+use tokio::net::{TcpSocket, UdpSocket};
 
 use crate::field::*;
 
@@ -67,7 +67,8 @@ async fn players_time_the_relays_and_are_given_logins_for_those_that_answer() {
 
 #[tokio::test]
 async fn a_player_whose_udp_is_shut_times_tcp() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (_silent, tcp) = silent_port().await;
+    let listener = tcp.listen(128).unwrap();
     let field = with_relays(&format!("--relay a=turn:{}", listener.local_addr().unwrap())).await;
     let (call, _) = tokio::join!(seek(&field, entry("")), seek(&field, entry("")));
     assert!(call.input_delay.is_some());
@@ -117,7 +118,7 @@ async fn relays_that_could_not_work_are_refused_at_the_start() {
     }
 }
 
-/// A port that is held for TCP too. A player times that next, and another test might listen there.
+/// One port for UDP and for TCP. A player times both, and another test might answer at either.
 async fn silent_port() -> (UdpSocket, TcpSocket) {
     loop {
         let udp = UdpSocket::bind("127.0.0.1:0").await.unwrap();

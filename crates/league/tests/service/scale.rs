@@ -3,7 +3,7 @@ use std::time::Duration;
 use skidline_league::League;
 use skidline_league_client::{Client, Entry, PlayerPage, http_client, unix_ms};
 use skidline_net::fresh_key;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
 use crate::field::*;
@@ -12,7 +12,7 @@ use crate::field::*;
 async fn a_copy_that_is_stopped_answers_the_requests_that_it_has() {
     let field = Field::open("").await;
     let league = League::open(field.settings.clone()).await.unwrap();
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = listen().await;
     let address = listener.local_addr().unwrap();
     let client =
         Client::new(http_client(None).unwrap(), &format!("http://{address}"), league.public_key());
