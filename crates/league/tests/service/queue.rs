@@ -329,6 +329,24 @@ async fn a_player_who_was_never_given_its_call_is_not_barred() {
     assert_eq!(page.standing.barred_until, 0, "it is barred for the league's fault");
 }
 
+/// An overloaded league gets to its second request only after `start_by`, and the rest have raced without it.
+#[tokio::test]
+async fn a_player_whose_call_comes_too_late_is_neither_barred_nor_rated() {
+    let (field, all) = (Field::open("--seats 3").await, keys(3));
+    let race = field.race_without_the_first(&all).await;
+    let late = race.roster.seat_of(&all[0].public()).unwrap();
+    tokio::time::sleep(Duration::from_secs(9)).await;
+    let its = Entry { life: race.roster.first_life(late).unwrap(), ..entry("") };
+    // On a busy machine the call may be gone by then.
+    while field.copies[0].queue(&all[0], &its).await.is_ok_and(|it| it.is_none()) {}
+    // Long enough for a note of that to be saved.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let without = Notary::start(&race.roster, race.keys.clone(), race.roster.seats().without(late));
+    field.result(&race, &without.finish(order("012"))).await.unwrap();
+    let it = field.standings(&race).await.remove(late.index());
+    assert_eq!((it.barred_until, it.races, it.rating), (0, 0, 25.0));
+}
+
 /// Seven keys at one address need never come. They are too few for a race of their own.
 #[tokio::test]
 async fn one_address_cannot_keep_the_race_of_strangers_from_starting() {
