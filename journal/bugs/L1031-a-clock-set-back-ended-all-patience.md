@@ -15,7 +15,7 @@ A waiting ticket's wait begins anew.
 A second tester had the clock an hour behind for 8 s. The wait began anew by that clock, and the step forward then counted as an hour waited, in 2 of 4. No fix was tried, and it has no test.
 
 ## Tests
-`a_clock_that_is_set_back_uses_up_nobodys_patience` in `crates/league/tests/service/queue.rs`.
+`a_clock_that_is_set_back_uses_up_nobodys_patience` in `crates/league/src/leases/room/tests.rs`.
 
 ## Cost
 None.
