@@ -18,6 +18,13 @@ Written before any were borrowed. One machine holds about 100 races, and no leag
 
 A short run of about 250 cores comes first. It asks how many players a host holds, and whether [the tool](../tools/phases/README.md) works there.
 
+**The second loan** asks 1 and 2 again, of the release's programs, since the first left them open. It has twelve copies, and slack for the loads and proxies. It also asks:
+
+4. Which copy has which pool, and does a starved one still hold up its players?
+5. Is a player who is called late barred, or rated?
+
+A rehearsal of about 50 cores comes first. It asks only whether the mended tool gets through all five faults, the audits and the gathering.
+
 ## The runs
 
 Each was run once. All have [the first table's](where-the-time-goes.md#the-table) regions and lines, 15% hidden, and no home routers. The MTU was 60,000, where that had 1,500, so a call is one segment.

@@ -2,7 +2,7 @@
 
   primary PLAYERS               a new database, filled with made-up players
   standby UPSTREAM              a copy of it that follows UPSTREAM, which then waits for one standby at each commit
-  succeed OWN OTHER             on each of two standbys: once the primary has gone, the one that has more is promoted, and the other follows it
+  succeed STANDBYS              on one host only: once the primary has gone, the standby that has most is promoted, and the rest follow it
   copy DATABASES [FLAG...]      one copy of the league, in place of any earlier one
   proxy COPIES                  HAProxy with TLS, and the stack's own settings for the copies
   load NAME URL DATABASES FLAG... `league load`, in the background. Its output goes to LOGS/NAME.log
@@ -110,14 +110,18 @@ def promote() -> float:
     return time.time()
 
 
-def succeed(own: str, other: str) -> str:
-    while any(sql("SELECT count(*) FROM pg_stat_wal_receiver WHERE status = 'streaming'", it) != "0" for it in (own, other)):
+def succeed(standbys: str) -> str:
+    """One host chooses for all. If each chose for itself, it would see the others' choices half made."""
+    each = standbys.split(",")
+    while any(sql("SELECT count(*) FROM pg_stat_wal_receiver WHERE status = 'streaming'", it) != "0" for it in each):
         time.sleep(0.1)
-    has = "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() - '0/0' ELSE 1e30 END"
-    if max((own, other), key=lambda it: (float(sql(has, it)), it)) == own:
-        return f"promoted at {promote()}"
-    configure("primary_conninfo", url(other))
-    return f"follows {other}"
+    *rest, best = sorted(each, key=lambda it: float(sql("SELECT pg_last_wal_receive_lsn() - '0/0'", it)))
+    chosen_at = time.time()
+    for it in rest:
+        configure("primary_conninfo", url(best), it)
+    if sql("SELECT pg_promote(true, 200)", best) != "t":
+        raise SystemExit(f"{best} was not promoted")
+    return f"{best} was chosen at {chosen_at:.2f}, and promoted at {time.time():.2f}"
 
 
 def family(name: str) -> list[int]:
@@ -191,7 +195,7 @@ def spent() -> dict[str, float]:
     all_of |= {name: it / 100 for name, it in now.items()}
     if family("league"):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        text = opener.open(f"http://127.0.0.1:{PORT}/metrics", timeout=5).read().decode()
+        text = opener.open(f"http://{LISTEN}:{PORT}/metrics", timeout=5).read().decode()
         kinds = "|".join(["rated|rosters|filings|verified|requests|database_(?:failures|seconds_sum|seconds_count)", *GAUGES])
         for name, it in re.findall(rf"^league_((?:{kinds})\S*) (\S+)", text, re.MULTILINE):
             all_of[re.sub(r'_total|database_|seconds_|\w+=|"', "", name)] = float(it)

@@ -12,6 +12,9 @@ from nacl.signing import VerifyKey
 from faults import Fault
 from record import Record, Seat
 
+# For how long its rivals wait for a seat.
+START_WAIT_MS = 4000
+
 
 def opened(record: Record, receipt: dict[str, str]) -> dict[str, Any]:
     try:
@@ -63,6 +66,16 @@ def wrongs(record: Record, faults: list[Fault]) -> Iterator[tuple[str, str]]:
             yield machine.host.name, "has no clean audit of its load"
 
 
+def fates(record: Record) -> Counter[str]:
+    """Of the seats that missed their race, or the end of it."""
+
+    def story(seat: Seat) -> str:
+        is_late = seat.at["Called"] - min(it.at["Called"] for it in seat.rivals) > START_WAIT_MS
+        return f"called {'late' if is_late else 'in time'}, {seat.summary.get('ending')}: {seat.papers['fate']}"
+
+    return Counter(story(it) for it in record.seats if "fate" in it.papers)
+
+
 def verdict(record: Record, faults: list[Fault]) -> tuple[str, bool]:
     found, results = list(wrongs(record, faults)), [it for it in record.seats if "result" in it.papers]
     logs = "".join(it.read_text() for machine in record.machines for it in machine.folder.glob("load.log"))
@@ -76,6 +89,7 @@ def verdict(record: Record, faults: list[Fault]) -> tuple[str, bool]:
             f"- {count} × {what}, such as {next(who for who, its in found if its == what)}"
             for what, count in Counter(it[1] for it in found).items()
         ),
+        *(f"- {count} seats were {what}" for what, count in fates(record).most_common()),
         *(f"- {count} players were told: {what}" for what, count in remarks.most_common(8)),
     ]
     return "\n".join(lines), not found

@@ -5,16 +5,20 @@ import json
 import lzma
 import random
 import re
+import signal
 import socket
 import ssl
 import subprocess
+import threading
 import time
 import urllib.request
 from argparse import Namespace
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
+from http import HTTPStatus
+from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +30,9 @@ LINE = re.compile(r'(\S+Z) +\w+ skidline::\w+: (\w+)(?: race="(\w+)")?(?: ms=(\d
 BETWEEN_SECONDS = 6
 # After its last race is due, for a result that a fault holds up and its receipt.
 GRACE_SECONDS = 90
+# Of reads of the league at the end, by path. After so many in all it is down, and to try each again would only keep the host.
+FAILURES: Counter[str] = Counter()
+MOST_FAILURES = 80
 
 
 @dataclass
@@ -59,18 +66,20 @@ def home(part: Part, given: Namespace) -> None:
     began = max(given.at, time.time())
     players = launch(part, given, began)
     closing = began + given.ramp + (given.races - 1) * (job.seconds + BETWEEN_SECONDS)
+    is_cut_short = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: is_cut_short.set())
     while left := [it for it in players if it.process.poll() is None]:
         for it in left:
-            if time.time() > closing + job.seconds + GRACE_SECONDS:
+            if is_cut_short.is_set() or time.time() > closing + job.seconds + GRACE_SECONDS:
                 it.process.kill()
             elif time.time() > closing and not it.was_stopped and it.is_stranded():
                 it.process.terminate()
                 it.was_stopped = True
         time.sleep(0.5)
-    with ThreadPoolExecutor(8) as pool:
+    with ThreadPoolExecutor(32) as pool:
         packed = list(pool.map(lambda it: pack(part, it), players))
     addresses = {it.name: socket.gethostbyname(it.name) for it in job.all("relay")}
-    with lzma.open(part.out / "partial", "wt", preset=2) as file:
+    with lzma.open(part.out / "partial", "wt", preset=6) as file:
         json.dump({"trips": trips, "relays": addresses, "players": packed}, file)
     (part.out / "partial").rename(part.out / "players.json.xz")
 
@@ -118,6 +127,8 @@ def pack(part: Part, player: Player) -> dict[str, Any]:
             ("warning", "skidline:", "error", "note", "thread", "The race is called", "The league has lost")
         ):
             remarks.add(line[:200])
+    raced = {race for _, name, race, _ in events if name == "LastFrame"}
+    folders = [it.parent for it in player.log.with_suffix("").glob("league-*/*/call.json")]
     return {
         "name": player.name,
         "hides": player.hides,
@@ -126,9 +137,7 @@ def pack(part: Part, player: Player) -> dict[str, Any]:
         "was_stopped": player.was_stopped,
         "events": events,
         "remarks": sorted(remarks)[:10],
-        "races": {
-            it.parent.name: papers(part, it.parent) for it in player.log.with_suffix("").glob("league-*/*/call.json")
-        },
+        "races": {it.name: papers(part, it, player.name, it.name in raced) for it in folders},
     }
 
 
@@ -136,7 +145,7 @@ def identity(result: bytes) -> str:
     return hashlib.sha256(json.loads(result)["statement"].encode()).hexdigest()
 
 
-def papers(part: Part, folder: Path) -> dict[str, Any]:
+def papers(part: Part, folder: Path, name: str, has_raced: bool) -> dict[str, Any]:
     """What one seat has of one race, and what the league now shows of it."""
     call = json.loads(json.loads((folder / "call.json").read_text())["text"])
     found: dict[str, Any] = {"entrants": {it["name"]: it["address"] for it in call["entrants"]}}
@@ -145,17 +154,35 @@ def papers(part: Part, folder: Path) -> dict[str, Any]:
         found["verifies"] = subprocess.run(verify, capture_output=True, check=False).returncode == 0
         found["result"] = identity(result.read_bytes())
         found["receipts"] = [json.loads(it.read_text()) for it in folder.glob("result*receipt.json")]
-        found["counted"] = counted(part, folder.name)
+        found["counted"] = (counted := shown(part, f"races/{folder.name}/result")) and identity(counted)
+    if not (has_raced and result.exists()):
+        found["fate"] = fate(part, folder.name, call["roster"]["keys"][list(found["entrants"]).index(name)])
     return found
 
 
-def counted(part: Part, race: str) -> str | None:
+def fate(part: Part, race: str, key: str) -> str:
+    """What the league has made of a seat that missed its race, or the end of it."""
+    if not (text := shown(part, f"races/{race}")):
+        return "its race is not shown"
+    page = json.loads(text)
+    placing: dict[str, Any] = next((it for it in page["placings"] if it["key"] == key), {})
+    words = [f"its race is {page['state']}", "it is rated" if placing.get("place") else "it is not rated"]
+    if placing.get("note") == "no_show":
+        player = shown(part, f"players/{key}")
+        is_barred = player and json.loads(player)["standing"]["barred_until"] > page["since"]
+        words.append(f"a no-show, {'barred' if is_barred else 'not barred' if player else 'with no page'}")
+    return ", ".join(words)
+
+
+def shown(part: Part, path: str) -> bytes | None:
     trust = ssl.create_default_context(cafile=part.job.folder / "proxy.pem")
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust))
     for _ in range(10):
-        with suppress(OSError):
-            return identity(
-                opener.open(f"https://{part.job.proxy_for(part.host).at}/v1/races/{race}/result", timeout=10).read()
-            )
+        try:
+            return bytes(opener.open(f"https://{part.job.proxy_for(part.host).at}/v1/{path}", timeout=10).read())
+        except (OSError, HTTPException) as error:
+            FAILURES[path] += 1
+            if getattr(error, "code", None) == HTTPStatus.NOT_FOUND or FAILURES.total() >= MOST_FAILURES:
+                break
         time.sleep(1)
     return None

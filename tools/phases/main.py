@@ -93,13 +93,22 @@ def report(job: Job, out: Path, words: list[str]) -> bool:
         raise SystemExit(f"no race in {out} has been run to its end")
     peak = (faults[0].at - WINDOW_MS, faults[0].at) if faults else table.span(record)
     said, is_right = verdict(record, faults)
+
+    def near_a_fault(start: float, end: float) -> bool:
+        return any(it.overlaps(start, end) for it in faults)
+
     sections = [
         table.overview(record),
-        table.phases(record, lambda start, end: any(it.overlaps(start, end) for it in faults)),
+        table.phases(record, near_a_fault),
+        f"Those that began before the first fault:\n\n{table.phases(record, near_a_fault, faults[0].at)}"
+        if faults
+        else "",
+        table.LEGEND,
         table.regions(record),
         table.presses(record),
         costs(record, faults) if faults else "",
         table.hosts(record, *peak),
+        table.copies(record, *peak),
         table.loads(record),
         said,
     ]

@@ -1,22 +1,28 @@
 """The parts of the hosts that stay up. The league's own are started by tools/league/host.py."""
 
 import ipaddress
+import json
 import os
+import re
 import shlex
 import signal
 import socket
+import string
 import subprocess
 import sys
 import time
 from argparse import Namespace
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
+from typing import NoReturn
 
 from job import HERE, PORTS, Host
 from part import Part, round_trip_ms, until
 
 # As the stack's Patroni waits, in deploy/templates/database.yml.
 FAILOVER_SECONDS = 8
+POOLS_SECONDS = 10
 
 
 def network(part: Part) -> ipaddress.IPv4Network:
@@ -64,18 +70,44 @@ def database(part: Part, given: Namespace) -> None:
     if part.host == primary:
         league_host(part, "primary", given.filled)
         ask(primary, "CREATE TABLE is_filled ()")
+        league_host(part, "watch")
         signal.pause()
     until("the primary is filled", lambda: ask(primary, "SELECT count(*) FROM is_filled"))
     league_host(part, "standby", primary.at)
     for text in ("ALTER SYSTEM SET wal_receiver_timeout = '5s'", "SELECT pg_reload_conf()"):
         ask(part.host, text)
+    league_host(part, "watch")
+    if part.host != standbys[0]:
+        keep_noting_pools(part, given)
     heard = time.monotonic()
     while time.monotonic() - heard < FAILOVER_SECONDS:
         heard = time.monotonic() if round_trip_ms(primary.at, 0.5) else heard
         time.sleep(0.25)
-    [other] = [it for it in standbys if it != part.host]
-    print(league_host(part, "succeed", part.host.at, other.at), flush=True)
+    (part.out / "failover.log").write_text(league_host(part, "succeed", ",".join(it.at for it in standbys)))
     signal.pause()
+
+
+def keep_noting_pools(part: Part, given: Namespace) -> NoReturn:
+    """Which copy has lately called how many races of each region and load, by whose player has the first seat."""
+    job, loads = part.job, len(part.job.all("load"))
+    regions = {job.prefix(it): it.region for it in job.all("home")}
+    copies = {socket.gethostbyname(it.name): it.name for it in job.all("copy")}
+
+    def pool(name: str) -> str:
+        if found := re.fullmatch(r"Player (\d+)", name):
+            return f"load{((int(found[1]) + 1) * loads - 1) // given.filled}"
+        return regions.get(name.rstrip(string.digits), "a load's newcomers")
+
+    with (part.out / "pools.jsonl").open("a", buffering=1) as file:
+        while True:
+            time.sleep(POOLS_SECONDS)
+            now = time.time()
+            since = f"{int(1000 * (now - POOLS_SECONDS)):011x}"
+            text = f"""SELECT address, names::json ->> 0 FROM tickets JOIN copies ON copies.id = holder
+                JOIN races ON races.id = race WHERE seat = 0 AND race > '{since}' AND races.id > '{since}'"""
+            rows = (it.split("|") for it in ask(part.host, text).splitlines())
+            calls = Counter((copies[address.partition(":")[0]], pool(name)) for address, name in rows)
+            print(json.dumps({"at": now, "calls": [[*it, count] for it, count in calls.items()]}), file=file)
 
 
 def copy(part: Part, given: Namespace) -> None:
@@ -88,6 +120,8 @@ def copy(part: Part, given: Namespace) -> None:
     flags += [f"--region=load{job.number(it)}" for it in job.all("load")]
     flags += [f"--introducer=http://{it.name}:{PORTS['introducer']}" for it in job.all("proxy")]
     league_host(part, "copy", job.list_of("database"), *flags)
+    until("the copy listens", lambda: round_trip_ms(part.host.at))
+    league_host(part, "watch")
     signal.pause()
 
 

@@ -1,5 +1,6 @@
 """Where the time goes: each phase beside its limit, what a press felt like, and how busy each kind of host was."""
 
+import json
 import re
 from collections import Counter, defaultdict
 from collections.abc import Callable
@@ -169,11 +170,11 @@ def span(record: Record) -> tuple[float, float]:
     return peak[0], max(peak[-1], peak[0] + 4000)
 
 
-def phases(record: Record, near_a_fault: Callable[[float, float], bool]) -> str:
+def phases(record: Record, near_a_fault: Callable[[float, float], bool], begun_by: float = float("inf")) -> str:
     note_arrivals(record)
     rows, traits_of = [], traits(near_a_fault)
     for phase in PHASES:
-        if seats := phase.seats(record.seats):
+        if seats := [it for it in phase.seats(record.seats) if it.at[phase.start] < begun_by]:
             limit = median(map(phase.limit, seats)) if phase.limit else 0
             times = shares(map(phase.took, seats), 50, 90, 99, 100, between=" | ")
             against = [f"{limit:,.0f}", f"{median(map(phase.took, seats)) / limit:.2f}"] if limit else ["", ""]
@@ -184,7 +185,7 @@ def phases(record: Record, near_a_fault: Callable[[float, float], bool]) -> str:
     heading = (
         "phase, ms|seats|half|90%|99%|last|limit|half / limit|to 90%: computing, sending, disk, no core, waiting (%)"
     )
-    return f"{markdown(heading + '|waiting for|the last tenth (and all)', rows)}\n\n{LEGEND}"
+    return markdown(heading + "|waiting for|the last tenth (and all)", rows)
 
 
 def overview(record: Record) -> str:
@@ -253,6 +254,25 @@ def hosts(record: Record, start: float, end: float) -> str:
             programs = ", ".join(f"{name} {it:.1f}" for name, it in cores.items() if it >= 0.05)
             rows.append([role, len(spent), f"{sum(it['all'] for it in spent):.0f}", busy, stolen, programs])
     return markdown("at the peak|hosts|cores|busy, %: median / most|of which stolen|cores used by", rows)
+
+
+def copies(record: Record, start: float, end: float) -> str:
+    """Which pools each had in that span and afterwards, as a standby saw it. A pool is a region's or a load's."""
+    logs = (it.folder / "pools.jsonl" for it in record.machines)
+    notes = [json.loads(it) for log in logs if log.exists() for it in log.read_text().splitlines() if it.endswith("}")]
+    rows = []
+    for machine in (it for it in record.machines if it.host.role == "copy"):
+        then, later = Counter[str](), Counter[str]()
+        for note in (it for it in notes if 1000 * it["at"] > start):
+            for host, pool, count in note["calls"]:
+                if host == machine.host.name:
+                    (then if 1000 * note["at"] <= end else later)[pool] += count
+        spent = machine.spent(start, end)
+        parts = (spent["all"] - spent["idle"], spent.get("stolen", 0)) if spent else ()
+        busy = [f"{100 * it / spent['all']:.0f}" for it in parts] or ["", ""]
+        pools = (", ".join(f"{pool} {count:,}" for pool, count in it.most_common()) for it in (then, later))
+        rows.append([machine.host.name, *busy, *pools])
+    return markdown("copy|busy, %|of which stolen|races of each pool, at the peak|afterwards", rows)
 
 
 def loads(record: Record) -> str:
