@@ -24,6 +24,7 @@ A short run of about 250 cores comes first. It asks how many players a host hold
 5. Is a player who is called late barred, or rated?
 
 A rehearsal of about 50 cores comes first. It asks only whether the mended tool gets through all five faults, the audits and the gathering.
+In it one small copy got both loads' pools, and fell. So a second has the league alone, at full size, on about 240 cores: does it hold 2,500 with 22 places for twelve copies, through a killed copy and a failover, and how long do its audits take?
 
 ## The runs
 
