@@ -261,7 +261,8 @@ def copies(record: Record, start: float, end: float) -> str:
     logs = (it.folder / "pools.jsonl" for it in record.machines)
     notes = [json.loads(it) for log in logs if log.exists() for it in log.read_text().splitlines() if it.endswith("}")]
     rows = []
-    for machine in (it for it in record.machines if it.host.role == "copy"):
+    machines = (it for it in record.machines if it.host.role == "copy")
+    for machine in sorted(machines, key=lambda it: record.job.number(it.host)):
         then, later = Counter[str](), Counter[str]()
         for note in (it for it in notes if 1000 * it["at"] > start):
             for host, pool, count in note["calls"]:
