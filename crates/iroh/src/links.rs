@@ -66,8 +66,10 @@ impl Links {
             return Some(Path::Relayed);
         }
         let connection = self.connection(seat)?;
-        let direct = connection.paths().iter().find(|path| path.is_selected())?.is_ip();
-        Some(if direct { Path::Direct } else { Path::Relayed })
+        // iroh selects one path for a seat, which only the other of its two connections may have. QUIC then sends on the oldest.
+        let paths = connection.paths();
+        let used = paths.iter().min_by_key(|path| (!path.is_selected(), path.id()))?;
+        Some(if used.is_ip() { Path::Direct } else { Path::Relayed })
     }
 
     /// Ends the mesh's wait for a datagram, or else its next: one has come by another transport.
