@@ -672,3 +672,42 @@ fn the_misuse_of_a_check_a_feed_or_a_spectator_is_an_error() {
     let mut program = Command::new(compile("tests/watching.c", "libskidline_c.a", folder.path()));
     run(program.current_dir(&folder));
 }
+
+#[test]
+#[ignore = "needs a C compiler"]
+fn one_who_hid_from_its_rivals_gets_no_feed_though_it_rejoins_without_that_option() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = compile("tests/hiding.c", "libskidline_c.a", folder.path());
+    // Nobody races, so the relay need not be there.
+    let relay = format!("--relay=home=turn:{}", address(7460));
+    let flags = ["league", "--seats=2", "--seconds=600", "--relay-secret=any", &relay];
+    let mut settings = <skidline_league::Settings as clap::Parser>::parse_from(flags);
+    (settings.data, settings.database) = (folder.path().join("league"), None);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let league = runtime.block_on(skidline_league::League::open(settings)).unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    runtime.spawn(league.serve(listener));
+
+    let within = |it: PathBuf| it.read_dir().into_iter().flatten().map(|it| it.unwrap().path());
+    for (option, verb) in [(Some("hide"), " joins "), (None, " rejoins ")] {
+        let players = [("Ann", option), ("Bob", None)].map(|(name, option)| {
+            let mut command = Command::new(&program);
+            command.args([name, &url]).args(option).current_dir(&folder);
+            (name, command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+        });
+        let feeds = players.map(|(name, mut child)| {
+            let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+            let said = Vec::from_iter(lines.take(3).map(Result::unwrap));
+            assert!(said[0].contains(verb), "{said:?}");
+            // A slow disk is not waited for.
+            let races = || within(folder.path().join(name)).flat_map(within);
+            while !races().any(|it| it.join("call.json").exists()) {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            child.kill().and_then(|()| child.wait()).unwrap();
+            said[2].clone()
+        });
+        assert_eq!(feeds, ["feed: this peer hides its address", "feed: open"], "{verb}");
+    }
+}
