@@ -91,7 +91,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | page | what it has |
 |---|---|
 | [bugs](bugs/README.md) | Every known bug, fixed or open. |
-| [last-searches](last-searches.md) | What the long searches found before those fixes. |
+| [searches-on-version-7](searches-on-version-7.md), [last-searches](last-searches.md) | What the long searches and the old bugs' scripts find in version 7, and what the searches found before. |
 | [attacks-on-the-argument](attacks-on-the-argument.md), [attacks-on-the-services](attacks-on-the-services.md) | Attacks on the protocol's argument, and on what stands round a race. |
 | [audit](audit.md), [mutants](mutants.md) | A second checker, and what the tests catch. |
 | [attacks-on-version-5](attacks-on-version-5.md), [second-reading-of-version-5](second-reading-of-version-5.md) | Attacks on that version, and a reading of its changes. |

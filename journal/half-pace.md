@@ -58,7 +58,7 @@ Signing early is the mend. The others get no input later than at full pace, so w
 - `search --races 150 --seed 5`, with every peer made to take half pace, broke no promise.
 - In 2 of 1,000 races of `jitter` a steady seat took its line for a poor one, and a longer delay. **That is not mended.** The guess was that its own sleep lengthens the trips
   that it measures, so it now takes two frames off those. The same two races failed again (`sim scenarios/jitter.toml --races 1000 --set config.pace=half --set game.display_hz=60`: 224 and 409).
-  The next guess, untested, is silence: with half the datagrams, all seven jittery links are quiet for four frames by chance.
+  The next guess is silence: with half the datagrams, all seven jittery links are quiet for four frames by chance. With two links it is indeed far commoner ([R1500](bugs/R1500-half-pace-takes-chance-for-a-gap.md)).
 
 It is off in a duel, which has no extra delay; for a seat that is out, which must show that it is in time; and on one thread, where the trial stalled 6 to 45%.
 

@@ -409,6 +409,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R1006. One leave and one glitch leave three with no result](R1006-a-glitch-beside-a-leaver-that-is-out.md) | fixed | None |
 | [R1007. A removed seat that is launched again after the result is not told](R1007-a-removed-seat-is-launched-too-late.md) | open | None |
 | [R1008. A duellist whose game refreshes once a second loses the result](R1008-a-slow-display-passes-for-hitches.md) | fixed | Three hitches in one slow rerun end a duellist's reruns, as a busy machine does (W24) |
+| [R1500. At half pace, a steady player in heavy jitter takes a longer delay](R1500-half-pace-takes-chance-for-a-gap.md) | open | None |
 
 ## The checks
 

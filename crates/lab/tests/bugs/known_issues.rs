@@ -165,6 +165,8 @@ known! {
         "twelve-on-thin-lines" => NotFlagged(TAKES_A_DELAY);
     two_liars_do_not_freeze_the_race_at_will, "known issue R323":
         "bait" => AtMost(StallPercent, 10.0);
+    half_pace_in_heavy_jitter_gives_no_steady_seat_a_longer_delay, "known issue R1500":
+        "half-pace-and-jitter-among-three" => NotFlagged(TAKES_A_DELAY);
 }
 
 #[test]
