@@ -74,6 +74,14 @@ class Wide(Notary):
         votes = [[it, [height, True, self.sign("checkpoint", it, vote)]] for it in self.signers]
         return {"body": body, "signatures": votes}
 
+    def record(self, seat: int, in_touch: Any, certificate: Any = None, proof: Any = None) -> Any:
+        paper = super().record(seat, in_touch, certificate, proof)
+        text = compact(json.loads(paper["abandonment"]) | {"protocol": self.race.roster["protocol"]})
+        return paper | {"abandonment": text, "signature": self.race.keys[seat].sign(text.encode())}
+
+    def late_proof(self, seat: int) -> Any:
+        return super().late_proof(seat) | {"protocol": self.race.roster["protocol"]}
+
 
 def per_seat(values: list[Any]) -> list[Any]:
     """Eight values, and after those up to the last that is not blank."""
@@ -204,9 +212,7 @@ class Annals:
             papers.append((rng.choice([0, 1, 4]), seats[-1], Wide(race, signers=signers).finish(ranking[::-1])))
         elif kind == "proof":
             plan.cheaters = {ranking[0]}
-            papers.append(
-                (rng.choice([0, 2]), last, notary.late_proof(ranking[0]) | {"protocol": race.roster["protocol"]})
-            )
+            papers.append((rng.choice([0, 2]), last, notary.late_proof(ranking[0])))
         self.record.plans[race.id] = plan
         if rng.random() < 0.1:
             forged = Wide(race).finish(older, round=1, frame=3601)
@@ -295,7 +301,7 @@ class Annals:
         raise RuntimeError(copy.log.read_text()[-1000:])
 
     def flags(self, at: int) -> list[str]:
-        flags = f"--rate 100000 --hearing 1 --seats 4 --seconds {SECONDS} --patience 3600".split()
+        flags = f"--rate 100000 --hearing=1 --seats 4 --seconds {SECONDS} --patience 3600".split()
         flags += ["--key", str(self.key)] if self.pg else []
         if self.protocol == PROTOCOL:
             flags += [f"--mode={name}:seats={it},fewest={it}" for name, (it, _) in MODES.items() if name != "main"]
@@ -381,9 +387,10 @@ class Annals:
             await asyncio.to_thread(copy.kill, self.dice.choice([SIGKILL, SIGTERM]))
         await asyncio.sleep(0.5)
         sql = "SELECT key, name, rating, uncertainty, fine, races, wins, barred_until FROM players"
-        before, races = sorted(self.select(sql)), sorted(self.select("SELECT id, state, result FROM races"))
+        before, races = {*self.select(sql)}, {*self.select("SELECT id, state, result FROM races")}
         self.rig.binary, self.protocol, first = os.path.abspath(self.options.binary), PROTOCOL, self.copies[0]
-        first.flags, kills = self.flags(0), 0
+        # The start that gets through must end no hearing.
+        first.flags, kills = [it.replace("--hearing=1", "--hearing=3600") for it in self.flags(0)], 0
         while not self.books():
             first.spawn()
             await asyncio.sleep(0.9 + 0.02 * 1.4**kills)
@@ -392,9 +399,9 @@ class Annals:
             first.kill()
             await asyncio.sleep(0.3)
             kills += 1
-        after = sorted((key.hex(), *rest) for key, *rest in self.select(sql))
-        is_whole = (after, sorted(self.select("SELECT id, state, result FROM races"))) == (before, races)
-        self.checker.hold("P102, P120: an upgrade keeps every player and race", is_whole, "they differ")
+        changed = sorted(races ^ {*self.select("SELECT id, state, result FROM races")}, key=str)
+        changed += sorted(before ^ {(key.hex(), *rest) for key, *rest in self.select(sql)})
+        self.checker.hold("P102, P120: an upgrade keeps every player and race", not changed, changed)
         print(f"{len(races)} races and {len(before)} players were upgraded, in {kills} starts")
         where = ["--key", self.key, "--database", self.url()] if self.pg else []
         older = self.rig.program(self.options.old, "league", "--listen=127.0.0.1:0", *where)
@@ -418,7 +425,7 @@ class Annals:
 
     async def hurt(self, parts: set[str], at: int, seconds: float) -> None:
         """The parts of one fault come together."""
-        copy, work, began = self.copies[at], self.rig.work, time.time()
+        copy, work = self.copies[at], self.rig.work
         cut = (self.lines[at] if parts & {"cut", "reset"} else []) + ([self.doors[at]] if "deaf" in parts else [])
         if "freeze" in parts:
             self.pg.signal(SIGSTOP)
@@ -442,7 +449,7 @@ class Annals:
             if "empty" in parts:
                 shutil.rmtree(it.data, ignore_errors=True)
         if parts >= {"all", "empty"} and self.options.outage:
-            self.record.wiped.append((began - 2, time.time()))
+            self.record.wiped.append(time.time())
         if "power" in parts:
             for file in copy.data.glob("league.sqlite*"):
                 file.unlink()
@@ -528,7 +535,9 @@ class Annals:
         for bot in self.bots:
             self.launch(bot, "--mode idle")
         if self.options.crowd:
-            print("the crowd ends with", *await crowd)
+            status, said = await crowd
+            self.checker.hold("P50, P51: the crowd's own audit holds", status == 0, said[-400:])
+            print(said.splitlines()[-1])
         await self.settle()
         print(f"it has settled, after {time.time() - began:.0f} s")
         return [(key, fields) for key, (_, fields) in zip(keys, players)]
@@ -609,7 +618,8 @@ class Annals:
 
     async def go(self) -> None:
         rig, options = self.rig, self.options
-        self.record.turn = int(time.time() + options.seconds * 0.7)
+        # The crowd's own audit knows only one season.
+        self.record.turn = int(time.time() + (86400 if options.crowd else options.seconds * 0.7))
         env = {}
         if options.database == "postgres":
             self.pg = Postgres(rig, "-c synchronous_commit=off")
@@ -640,7 +650,7 @@ class Annals:
             # The archive then runs before the notary's players are back.
             await self.restore()
         await self.archive()
-        for receipt in self.rng.sample(self.held, 100):
+        for receipt in self.rng.choices(self.held, k=100):
             self.spawn(self.hand_in(self.races[receipt.said["race"]], 0, receipt.seat, receipt.paper))
         await self.load(players, options.seconds / 5, False)
         await self.judge()

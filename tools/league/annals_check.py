@@ -64,10 +64,11 @@ class Record:
         self.too_late: set[str] = set()
         self.faults: list[tuple[float, str, int, float]] = []
         self.restores: list[float] = []
-        # When the database could commit nothing, a build was closed, and calls were made by copies that all lost their disks.
+        # When the database could commit nothing, and when a build was closed.
         self.frozen: list[tuple[float, float]] = []
         self.closed: list[tuple[float, float]] = []
-        self.wiped: list[tuple[float, float]] = []
+        # When every copy of a league with an `--outage` lost its disk, and so any call that the database lacked.
+        self.wiped: list[float] = []
 
     def went_back(self, start: float, end: float) -> bool:
         return any(start < it < end for it in self.restores)
@@ -248,7 +249,8 @@ class Checker:
             is_unsaved = any(start < it.asked and it.got < end for start, end in record.frozen)
             hold("P51, P135: no receipt goes out without the database", not is_unsaved, (it.asked, it.got, it.said))
         for at, race in (it for it in record.unknown if it[1] not in record.too_late):
-            is_due = record.went_back(called_at(race), at) or any(a < called_at(race) < b for a, b in record.wiped)
+            saved = min([at, *(it.got for it in record.receipts if it.said["race"] == race)])
+            is_due = record.went_back(called_at(race), at) or any(called_at(race) < it < saved for it in record.wiped)
             hold("P51, P135: a race is unknown only after a restore, or the loss of every disk", is_due, (at, race))
         given = defaultdict(set)
         for got, key, body, call in record.calls:
