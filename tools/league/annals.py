@@ -501,7 +501,7 @@ class Annals:
                 deck = names.split() + ["close"] * (self.protocol == PROTOCOL)
                 deck = [it for it in deck if "power" not in it or not self.options.restores and not self.options.old]
                 self.dice.shuffle(deck)
-            fault = "restore" if may_restore and self.backups and self.dice.random() < 0.2 else deck.pop()
+            fault = "restore" if may_restore and self.backups and self.dice.random() < 0.3 else deck.pop()
             at, seconds = self.dice.randrange(len(self.copies)), self.dice.choice([1, 3, 7])
             self.record.faults.append((time.time(), fault, self.copies[at].port, seconds))
             await self.hurt({*fault.split("+")}, at, seconds)
