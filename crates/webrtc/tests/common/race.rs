@@ -7,9 +7,13 @@ use skidline_net::{Transport, fresh_life};
 use skidline_sync::{Roster, Seat};
 use skidline_webrtc::{Endpoint, Mesh};
 
+const FRAME: Duration = Duration::from_micros(16_667);
+
 pub struct Race {
     seats: Vec<(Seat, Mesh)>,
     beat: u32,
+    /// When the next beat is. A race sends as much on a busy machine, and a relay's limit is in bytes a second.
+    due: Instant,
     /// The latest beat that each seat has had from each other.
     heard: Vec<Vec<u32>>,
 }
@@ -20,7 +24,7 @@ impl Race {
         let roster = Roster::new("race", &keys, &vec![fresh_life(); keys.len()]).unwrap();
         let meshes = endpoints.iter().map(|it| Mesh::new(it, &roster));
         let seats = roster.seats().iter().zip(meshes).collect();
-        Race { seats, beat: 0, heard: vec![vec![0; keys.len()]; keys.len()] }
+        Race { seats, beat: 0, due: Instant::now(), heard: vec![vec![0; keys.len()]; keys.len()] }
     }
 
     /// Gives how long it took. The limit only turns a hang into a failure.
@@ -39,7 +43,7 @@ impl Race {
         self.until(|_| began.elapsed().as_secs() >= seconds);
     }
 
-    /// Until each has had a datagram that each other sent after this call.
+    /// Until each has had a datagram that each other sent after this call. That may be before their links are open.
     #[track_caller]
     pub fn until_all_hear(&mut self) -> Duration {
         let then = self.beat;
@@ -74,7 +78,9 @@ impl Race {
             heard[own.index()] = self.beat;
             seats.iter().for_each(|&to| mesh.send(to, &datagram(*own, self.beat)));
         }
-        sleep(Duration::from_millis(16));
+        // It makes up for a late wake, but not for a pause of the test's.
+        self.due = (self.due + FRAME).max(Instant::now() - 10 * FRAME);
+        sleep(self.due.saturating_duration_since(Instant::now()));
     }
 }
 

@@ -191,6 +191,7 @@ fn ipv6_alone_meets_ipv4_alone_at_a_relay_and_without_one_is_told_why_not() {
     Race::new(&[&four, &helped]).until_all_hear();
     let mut race = Race::new(&[&helped, &alone]);
     race.until_all_hear();
+    race.until(|_| helped.is_linked(&alone.key()));
     assert_eq!(helped.path(&alone.key()), Some(Path::Direct));
     drop(race);
     Race::new(&[&four, &alone])

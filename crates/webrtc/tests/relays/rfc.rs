@@ -179,6 +179,7 @@ fn a_rival_that_answers_no_check_for_thirty_seconds_is_sent_no_data_until_it_doe
     let [ann, bob] = [191, 192].map(|it| open(it, false, &meeting));
     let mut race = Race::new(&[&ann, &bob]);
     race.until_all_hear();
+    race.until(|_| ann.is_linked(&bob.key()));
     assert_eq!(ann.path(&bob.key()), Some(Path::Direct));
     let to_bob = format!("ip saddr {} ip daddr {} meta l4proto udp", ip(191), ip(192));
     // A race's, and DTLS.
