@@ -48,8 +48,8 @@ The 1 MiB race had no overload. `p8-wifi` was never run without it, so its limit
 
 ## The party
 
-[`member.rs`](data/promises-with-holders/member.rs) is one member on loopback. It loses a twentieth of what it sends, and plays back old datagrams, its earlier lives' too.
-[`cups.py`](data/promises-with-holders/cups.py) kills, pauses, cuts off and splits 2 to 8 of them for up to 13 s, half of the time as a race is being agreed. It restarts half of the killed with no race's folder.
+[`member.rs`](data/promises/member.rs) is one member on loopback. It loses a twentieth of what it sends, and plays back old datagrams, its earlier lives' too.
+[`cups.py`](data/promises/cups.py) kills, pauses, cuts off and splits 2 to 8 of them for up to 13 s, half of the time as a race is being agreed. It restarts half of the killed with no race's folder.
 
 | code | seeds | faults, and those on the host | starts, results | messages got | datagrams | broken |
 |---|---|---|---|--:|--:|---|
@@ -58,7 +58,7 @@ The 1 MiB race had no overload. `p8-wifi` was never run without it, so its limit
 
 Three of the four races with no result lost their quorum to restarts (X3). The fourth was a duel whose host was killed as it loaded, and was called off. No member lied, so the seed was checked only for being the same for all, and new each time.
 
-[`heats.py`](data/promises-with-holders/heats.py) runs three heats of `host` and three `join`s, with one kill or pause at the card, in the race or in the next lobby.
+[`heats.py`](data/promises/heats.py) runs three heats of `host` and three `join`s, with one kill or pause at the card, in the race or in the next lobby.
 On A, its own error left 11 of 18 runs unjudged but for their aborts. Of the other 7, two aborted and five held. On B all 18 held: one roster and one result for each heat, and no first life twice.
 
 ## The changed tests, read a second time

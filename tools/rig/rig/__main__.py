@@ -16,6 +16,7 @@ import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
+from random import Random
 
 from . import cases, known, online, verdicts
 from .judge import judge
@@ -53,6 +54,7 @@ def parse_arguments():
     parser.add_argument("--short", action="store_true", help="run CI's mix")
     parser.add_argument("--only", default="", metavar="REGEX", help="run the cases with this in their name")
     parser.add_argument("--online", action="store_true", help="run the cases over iroh, ICE and TURN. Needs root")
+    parser.add_argument("--sample", type=int, metavar="COUNT", help="run so many of those cases, drawn by the seed")
     parser.add_argument("--races", type=int, default=1, help="of each case")
     parser.add_argument("--seed", type=int, default=1, help="of each case's first race")
     parser.add_argument("--input-delay", type=int, help="in frames, in place of 6")
@@ -120,6 +122,8 @@ def main():
     if args.verdicts:
         return verdicts.tell([json.loads(line) for path in args.verdicts for line in open(path)])
     names = [name for name in cases.NAMES if re.search(args.only, name) and name.startswith("online") == args.online]
+    if args.sample:
+        names = Random(args.seed).sample(names, min(args.sample, len(names)))
     if args.list:
         return print(*names, sep="\n")
     jobs = SHORT if args.short else [(name, args.seed + i) for i in range(args.races) for name in names]

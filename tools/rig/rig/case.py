@@ -30,6 +30,7 @@ class Case:
     presses_per_s: int = 3
     input_delay: int = 6
     hz: int = 0  # of the display
+    paces: dict = fresh(dict)  # of the seats that don't race at full pace
     start_within: float = 0  # seconds, for the roster's `start_by`
     stagger: float = 0.06  # the most seconds between two launches
     earlier_race: bool = False  # the same keys have raced in the same data folders before

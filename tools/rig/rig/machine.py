@@ -8,7 +8,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-SLEPT_NS, WALL_NS, SEND_ERRNO, WRITE_MS, FSYNC_MS = range(5)
+SLEPT_NS, WALL_NS, SEND_ERRNO, WRITE_MS, FSYNC_MS, HANGS = range(6)
 
 
 class Machine:

@@ -8,6 +8,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -15,13 +16,18 @@ from contextlib import suppress
 from pathlib import Path
 
 from . import cases
-from .race import Race, microseconds
+from .race import SIGNALS, Race, microseconds
 
 ROOT = Path(__file__).resolve().parents[3]
 SERVER = "198.51.100.1"
 WALL_AHEAD_US = time.time_ns() // 1000 - microseconds()  # these traces are on the wall clock
 # What a race itself writes. With the rest gone too, a player has no seat to come back to.
 RACE_FILES = ("inputs.replay", "race.json", "result.json", "rulings.json", "abandonment.json", "held-up.json")
+# What a home sends to anyone but the league and the relays.
+COUNT_STRAYS = """table ip strays { chain out {
+    type filter hook prerouting priority raw; iifname lan ip daddr != 198.51.100.1-198.51.100.3 counter;
+}; }
+"""
 
 
 def inside(machine, *words):
@@ -42,6 +48,8 @@ class OnlineRace(Race):
         names = dict(prefix="rig", world="world", dir=self.folder, RELAY_IP=SERVER)
         names["relay"] = ROOT / "target/tools/bin/iroh-relay"
         subprocess.run(["bash", "-ec", "\n".join(script)], cwd=ROOT, env=os.environ | names, check=True)
+        for s in self.seats if case.way == "turn" else ():
+            subprocess.run(inside(f"router{1 + s}", "nft", "-f", "-"), input=COUNT_STRAYS, text=True, check=True)
         sizes = ["--seats", case.n, "--seconds", case.seconds]
         by_iroh = ["--relay", f"https://{SERVER}", "--relay-cert", "relay.pem"]
         self.moments["launch"] = time.monotonic()
@@ -66,9 +74,10 @@ class OnlineRace(Race):
 
     def spawn(self, s):
         with_names = ["sh", "-c", '[ ! -e hosts ] || mount --bind hosts /etc/hosts && exec "$@"', "sh"]
-        own = ["--headless", "--trace", f"--name=p{s}", f"--data=pc-{s}"]
+        own = ["--headless", "--trace", f"--name=p{s}", f"--data=pc-{s}", f"--pace={self.case.paces.get(s, 'full')}"]
+        shim = ["env", "LD_PRELOAD=../shim.so", f"SHIM=shim-{s}"] * (s in self.case.shimmed)
         pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
-        command = inside(f"pc{1 + s}", *with_names, "../skidline", *self.words, *own)
+        command = inside(f"pc{1 + s}", *with_names, *shim, "../skidline", *self.words, *own)
         return subprocess.Popen(command, cwd=self.folder, **pipes)
 
     def hear(self, peer, _, line):
@@ -83,9 +92,16 @@ class OnlineRace(Race):
         return (shown := super().first_show()) and shown - WALL_AHEAD_US / 1e6
 
     def do(self, verb, argument):
-        if verb not in ("cut", "heal"):
-            return super().do(verb, argument)
-        self.note(verb, links=argument)
+        if verb in ("cut", "heal"):
+            self.note(verb, links=argument)
+        elif verb == "kill-relay":
+            os.kill(int((self.folder / f"turn{argument}.pid").read_text()), signal.SIGKILL)
+            self.note(verb, relay=argument)
+        elif verb == "signal-league":
+            self.league.send_signal(SIGNALS[argument])
+            self.note(verb, signal=argument)
+        else:
+            super().do(verb, argument)
 
     def do_to_seat(self, verb, s, its):
         if verb.startswith(("block-", "open-")):
@@ -131,6 +147,9 @@ class OnlineRace(Race):
             fetch = "import sys, urllib.request as it; print(it.urlopen(sys.argv[1]).read().decode())"
             counted = subprocess.run(inside("net", sys.executable, "-c", fetch, url), capture_output=True).stdout
             self.note("counted", statement=json.loads(counted or "{}").get("statement"))
+        for s in self.seats if self.case.way == "turn" else ():
+            table = subprocess.check_output(inside(f"router{1 + s}", "nft", "list table ip strays"), text=True)
+            self.note("strays", seat=s, packets=int(re.search(r"packets (\d+)", table)[1]))
         notes = [json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()]
         for note in notes:
             note |= {"seat": dealt[note["seat"]]} if "seat" in note else {}

@@ -168,7 +168,7 @@ class Race:
         command = self.peer_command(s, f"roster-{s}.json", case.seconds)
         command += f"--trace seat-{s}.jsonl --state-bytes {case.state_bytes} --display-hz {case.hz}".split()
         command += f"--stick-bits {case.stick_bits} --presses-per-s {case.presses_per_s}".split()
-        command += ["--input-delay", str(case.input_delay)]
+        command += ["--input-delay", str(case.input_delay), "--pace", case.paces.get(s, "full")]
         preload = "../synclog.so" + " ../shim.so" * (s in case.shimmed)
         env = dict(SKIDLINE_LOG="info", LD_PRELOAD=preload, SHIM=f"shim-{s}")
         env |= dict(SYNCLOG=f"sync-{s}.log", SYNCDELAY=str(case.sync_ms))
@@ -258,6 +258,9 @@ class Race:
                 slept = time.monotonic_ns() - self.stopped[s] - 20_000_000
                 its.turn(machine.SLEPT_NS, its.knobs[machine.SLEPT_NS] + slept)
                 self.signal(s, "cont")
+            case "hang" | "unhang":  # to the race, a pause
+                its.turn(machine.HANGS, verb == "hang")
+                self.note("stop" if verb == "hang" else "cont", seat=s, hung=True)
             case "cont" | "quit" | "kill" | "term":
                 self.signal(s, verb)
             case "restart-keep" | "restart-old" | "restart-empty" | "restart-torn":

@@ -2,9 +2,9 @@
 
 from random import Random
 
-from . import crashes, endings, networks, online, players, wide
+from . import crashes, endings, games, networks, online, players, wide
 
-GROUPS = dict(crashes=crashes, endings=endings, networks=networks, online=online, players=players, wide=wide)
+GROUPS = {it.__name__.split(".")[-1]: it for it in (crashes, endings, games, networks, online, players, wide)}
 NAMES = [f"{group}/{name}" for group, module in GROUPS.items() for name in module.NAMES]
 
 

@@ -16,6 +16,8 @@ def check(r):
     r.hold("P31 hung", not r.of("hung"), r.of("hung"))
     for note in r.of("out") + r.of("err"):
         r.hold("P71 panic", "panicked" not in note["line"], note)
+    for note in r.of("strays"):
+        r.hold("P146 a seat that hides sent past its relays", not note["packets"], note)
     for note in r.of("exit"):
         check_exit(r, note)
     for s, life in r.lives:

@@ -1,6 +1,6 @@
 """Who is removed, who is let back and how soon, and who gets a copy of the result."""
 
-from ..record import S
+from ..record import Record, S
 from .results import crossings, last_places
 
 
@@ -20,7 +20,12 @@ def check_removals(r):
             r.hold("P16 gave up, then removed", longest >= 10 * S, detail)
         else:
             r.hold("P13 removed within its window", longest >= 10 * S, detail)
-        r.hold("P9 said to have left", why != "left", detail)
+        r.hold("P9 said to have left", why != "left" or hung_for_too_long(r, s), detail)
+
+
+def hung_for_too_long(r: Record, s: int) -> bool:
+    """A process leaves for a game that is gone for a second more than the window: docs/formats.md, `hitch`."""
+    return any(a.get("hung") and b["t"] - a["t"] > 11 * S for a, b in zip(r.of("stop", s), r.of("cont", s)))
 
 
 def check_returns(r):
@@ -63,7 +68,8 @@ def check_long_absence(r, s, finish, first_result):
         if is_long and is_unbroken and frames_between(r, a, b) > 600:
             detail = f"seat {s} {r.away_in_words(s)}, ranking {r.said['ranking']}"
             r.hold("P7 away for long, not ranked last" + if_stalled(r, a, b), s in last_places(r), detail)
-            r.hold("P15 not told" + if_stalled(r, a, b), b >= first_result - 5 * S or r.ends[s] == "removed", detail)
+            is_told = r.ends[s] == "removed" or r.ends[s] == "left" and hung_for_too_long(r, s)
+            r.hold("P15 not told" + if_stalled(r, a, b), b >= first_result - 5 * S or is_told, detail)
 
 
 def frames_between(r, since, until):

@@ -12,7 +12,8 @@ from world import LINK, OUT, TICKET, host, network, player
 
 
 async def main(seed: int) -> None:
-    rng, all_of = Random(seed), {"host": host("--players=4", "--seats=4", "--seconds=6", "--races=3")}
+    rng = Random(seed)
+    all_of = {"host": host("--players=4", f"--seats={rng.choice([4, 6])}", "--seconds=6", "--races=3")}
     ticket, link = await all_of["host"].says(TICKET), await all_of["host"].says(LINK)
     ways = {"host": ticket, "a": ticket, "b": ticket, "c": link}
     all_of |= {it: player(it, "join", ways[it], "--races=3") for it in "abc"}

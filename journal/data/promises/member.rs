@@ -2,9 +2,9 @@
 //!
 //! It prints all that it sends and gets. It loses datagrams, obeys the file `cut`, and plays back what it has ever sent.
 
-use skidline_net::{DataFolder, Threads, fresh_key};
-use skidline_party::{Contact, Event, Network, Options, OverUdp, Party, To, is_partys};
-use skidline_sync::{Frame, Game, PublicKey, Seat, Seats, SecretKey, Time, Wake};
+use skidline_net::{DataFolder, Launch, Threads, fresh_key};
+use skidline_party::{Contact, Contender, Event, Network, Options, OverUdp, Party, To, is_partys};
+use skidline_sync::{Frame, Game, PublicKey, Racer, Seat, Seats, SecretKey, Time, Wake};
 use std::io::{self, Write};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, net::UdpSocket, thread};
@@ -33,10 +33,15 @@ impl Game for Sum {
         let mix = |sum: u64, it: &Option<u64>| sum.wrapping_mul(31).wrapping_add(it.unwrap_or(7));
         *state = (frame.0, inputs.iter().fold(state.1, mix));
     }
+    fn order(&self, state: &(i32, u64)) -> Vec<Racer> {
+        let couch = |seat: Seat| (1..=seat.index() as u8 % 3).map(move |it| Racer::Guest(seat, it)).chain([Racer::Seat(seat)]);
+        let mut racers = Vec::from_iter(Seats::first(self.0).into_iter().flat_map(couch).chain([Racer::Bot(0), Racer::Bot(1)]));
+        let turns = (state.1 >> 20) as usize % racers.len();
+        racers.rotate_left(turns);
+        racers
+    }
     fn ranking(&self, state: &(i32, u64)) -> Option<Vec<Seat>> {
-        let mut seats = Vec::from_iter(Seats::first(self.0));
-        seats.rotate_left((state.1 >> 20) as usize % self.0);
-        (state.0 >= 200).then_some(seats)
+        (state.0 >= 200).then(|| self.order(state).into_iter().filter_map(Racer::as_seat).collect())
     }
     fn save(&self, state: &(i32, u64), out: &mut Vec<u8>) {
         out.extend(postcard::to_stdvec(state).unwrap());
@@ -104,6 +109,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [me, life, members] = words[..] else { panic!("three numbers") };
     let keys = Vec::from_iter((0..members).map(|it| key(it).public()));
     let number = |key: &PublicKey| keys.iter().position(|it| it == key).unwrap();
+    let code = |it: Contender| match it {
+        Contender::Player(key) => number(&key),
+        Contender::Guest(key, it) => number(&key) + 20 * usize::from(it),
+        Contender::Bot(it) => 100 + usize::from(it),
+    };
     let file = fs::File::options().create(true).append(true).open(format!("wire-{me}"))?;
     let read = |line: &str| {
         let (to, bytes) = line.split_once(' ')?;
@@ -111,12 +121,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let tape = fs::read_to_string(format!("wire-{me}"))?.lines().filter_map(read).collect();
     let random = || u64::from(fresh_key().expose_seed()[0]);
+    let launch = Launch::begin(key(me), b"party")?;
     let udp = OverUdp::new(UdpSocket::bind("127.0.0.1:0")?)?;
     let line = Line { udp, me: me.into(), keys: keys.clone(), sides: vec![], tape, file, dice: random() };
     let options = Options { name: format!("SECRET-{me}"), cup_races: 16, ..Options::default() };
     let mut party = match fs::read_to_string(format!("back-{me}")).or(fs::read_to_string("back-0")) {
-        Ok(text) => Party::join(key(me), &text.parse()?, options, line)?,
-        Err(_) => Party::host(key(me), options, line)?,
+        Ok(text) => Party::join(launch, &text.parse()?, options, line)?,
+        Err(_) => Party::host(launch, options, line)?,
     };
     if (me, life) == (0, 0) {
         party.set_settings(b"SECRET-settings")?;
@@ -164,8 +175,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let start = party.last_start().unwrap();
             match player.ending().and_then(|it| it.result()) {
                 Some(result) => {
-                    let statement = format!("{:?}", result.verify(&start.roster())?);
-                    say!("result {} {} {statement}", start.call().hash(), blake3::hash(statement.as_bytes()));
+                    let (statement, seats) = (result.verify(&start.roster())?, &start.call().seats);
+                    let contender = |racer: Racer| match racer {
+                        Racer::Seat(seat) => Contender::Player(seats[seat.index()].key),
+                        Racer::Guest(seat, it) => Contender::Guest(seats[seat.index()].key, it),
+                        Racer::Bot(it) => Contender::Bot(it),
+                    };
+                    let places = Vec::from_iter(statement.placings().into_iter().map(|(it, place)| [code(contender(it)), place.into()]));
+                    let removed = Vec::from_iter(statement.removed.iter().map(|it| number(&seats[it.index()].key)));
+                    say!("result {} {} [{places:?}, {removed:?}]", start.call().hash(), blake3::hash(format!("{statement:?}").as_bytes()));
                     party.score(result)?;
                 }
                 None => say!("none {} {:.60}", start.call().hash(), format!("{:?}", player.ending())),
@@ -180,12 +198,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 sent += 1;
             }
             let view = format!(
-                "view {:?} | {:?} | {} | {} {:?}",
+                "view {:?} | {:?} | {} | {} | {:?}",
                 Vec::from_iter(all.iter().map(|it| [number(&it.key), it.place.into()])),
                 all.iter().find(|it| it.is_host).map(|it| number(&it.key)),
                 party.settings().escape_ascii(),
                 cup.raced,
-                Vec::from_iter(cup.scores.iter().map(|it| (number(&it.key), it.points))),
+                Vec::from_iter(cup.table.iter().map(|it| {
+                    let places = it.places.iter().map(|it| usize::from(it.unwrap_or(0)));
+                    Vec::from_iter([code(it.contender), it.points as usize].into_iter().chain(places))
+                })),
             );
             if std::mem::replace(&mut seen, view.clone()) != view {
                 say!("{view}");

@@ -1,6 +1,7 @@
 """cups.py MEMBER OUT SEED...: one party of real processes for each seed, under faults. A folder that is there is only judged."""
 
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -16,12 +17,13 @@ FAULTS_S, CALM_S, DRAIN_S = 70, 85, 15
 
 def run(seed: int, folder: Path, n: int) -> None:
     rng, lives, processes = Random(seed), Counter(), {}
+    begins_split = seed % 5 == 0
     folder.mkdir(parents=True)
 
     def spawn(m: int) -> None:
         with open(folder / f"log-{m}-{lives[m]}", "w") as log:
             words = [MEMBER, str(m), str(lives[m]), str(n)]
-            processes[m] = subprocess.Popen(words, cwd=folder, stdout=log, stderr=log)
+            processes[m] = subprocess.Popen(words, cwd=folder, env=os.environ | {"SKIDLINE_LOCKS": str(folder)}, stdout=log, stderr=log)
         lives[m] += 1
 
     def note(*words: object) -> None:
@@ -35,18 +37,18 @@ def run(seed: int, folder: Path, n: int) -> None:
         spawn(0)
         while not (folder / "back-0").exists():
             time.sleep(0.1)
-        if seed >= 100:  # these begin with a split in which each half races
+        if begins_split:  # these begin with a split in which each half races
             (folder / "end").touch()
         for m in range(1, n):
             spawn(m)
         time.sleep(3)
-        if seed >= 100:
+        if begins_split:
             (folder / "cut").write_bytes(bytes(m % 2 for m in range(n)))
             time.sleep(13)
             (folder / "end").unlink()
             time.sleep(5)
             (folder / "cut").unlink()
-        end = time.time() + (20 if seed >= 100 else FAULTS_S)
+        end = time.time() + (20 if begins_split else FAULTS_S)
         while time.time() < end:
             # Half of the blows come just after a race, as the next is agreed.
             who, until = rng.randrange(n), time.time() + 8
@@ -98,6 +100,7 @@ def judge(folder: Path, n: int) -> tuple[Counter, list]:
     broken += [it for it in faults if it[1] == "died"]
     logs = {tuple(map(int, it.name.split("-")[1:])): it.read_text().split("\n")[:-1] for it in folder.glob("log-*")}
     starts, results, calls, views, last_sent, heard, whole = *(defaultdict(set) for _ in range(3)), {}, {}, {}, set()
+    placings = set()
     for (m, life), lines in sorted(logs.items()):
         last, gaps, places, loads = {}, set(), {}, set()
         for line in lines:
@@ -116,6 +119,15 @@ def judge(folder: Path, n: int) -> tuple[Counter, list]:
                     broken += [("false choice", m, t)] * (not choice.startswith(f"SECRET-{who}-"))
             elif what == "result":
                 results[rest[0]].add(rest[1])
+                placed, removed = json.loads(" ".join(rest[2:]))
+                seated = [int(it.split(":")[0]) for it in min(starts[rest[0]])[5].split(",")]
+                racers = [100, 101, *(it + 20 * guest for seat, it in enumerate(seated) for guest in range(1 + seat % 3))]
+                order = [it for it, _ in placed]
+                gone = [it for it in order if it < 100 and it % 20 in removed]
+                broken += [("racers differ", m, t)] * (sorted(order) != sorted(racers))
+                broken += [("a removed couch is not last", m, t)] * (order[len(order) - len(gone) :] != gone)
+                placings.add(frozenset(map(tuple, placed)))
+                count["result with a removal"] += bool(removed)
                 whole |= {m} if float(t) > calm and min(starts[rest[0]])[5].count(",") == n - 1 else set()
             elif what == "left":
                 gaps |= {it for it, place in places.items() if place == rest[0]}
@@ -138,8 +150,13 @@ def judge(folder: Path, n: int) -> tuple[Counter, list]:
         broken += [(name, key) for key, it in sets.items() if len(it) > 1]
     broken += ["a seed twice"] * (len({min(it)[2] for it in starts.values()}) < len(starts))
     broken += ["no race of all in the calm"] * (len(whole) < n)
-    for at, name in enumerate(["members", "hosts", "settings", "cups"]):
+    for at, name in enumerate(["members", "hosts", "settings", "counts of races", "cups"]):
         broken += [(f"{name} differ", {it[at] for it in views.values()})] * (len({it[at] for it in views.values()}) > 1)
+    for table in (json.loads(it[4]) for it in views.values()):
+        heats = [{(row[0], row[at]) for row in table if row[at]} for at in range(2, len(table[0]) if table else 0)]
+        broken += ["a cup has a race that nobody ran"] * any(it and it not in placings for it in heats)
+        due = Counter(who for heat in heats for who, place in heat for _ in range(len(heat) + 1 - place))
+        broken += ["wrong points"] * any(row[1] != due[row[0]] for row in table)
     broken += ["a member is missing"] * any(len(json.loads(it[0])) < n for it in views.values())
     for m in range(n):
         wire = [it.split() for it in (folder / f"wire-{m}").read_text().split("\n")[:-1]]
@@ -152,7 +169,7 @@ def judge(folder: Path, n: int) -> tuple[Counter, list]:
 
 
 def cup(seed: int) -> Counter:
-    folder, n = OUT / str(seed), [2, 3, 4, 5, 8, 4][seed % 6]
+    folder, n = OUT / str(seed), [2, 3, 4, 5, 8, 12, 6][seed % 7]
     if not folder.exists():
         run(seed, folder, n)
     count, broken = judge(folder, n)
