@@ -61,7 +61,7 @@ Then `league archive` runs with its clock three days ahead, and is killed ever l
 | | |
 |---|---|
 | Races | 500 of 2 to 12 under load: `tools/rig/run`, with and without `--online`, and the decks of `tools/audit/run`. No race here had over eight seats, a hung game, a liar, a thin line or half pace, and the rig ran none over iroh, ICE or TURN |
-| Parties, tabs, guests and bots | None ran. [`member.rs`](data/promises/member.rs) no longer compiles, since a party takes a `Launch`. Its parties share keys, so give each its own `SKIDLINE_LOCKS` |
+| Parties, tabs, guests and bots | None ran. [`member.rs`](data/promises/member.rs) no longer compiled, since a party takes a `Launch` |
 | The league | SQLite under load, a restore, and the upgrade from 054b4d11 with real players: `torture`, `riders` and `ordeals` |
 | The old bugs | All 79 scripts |
 | Searches | None ran: 10,000 races on fresh seeds, 6,000 of `--endings`, and 1,000 of the adversary with each of one, two and three keys |

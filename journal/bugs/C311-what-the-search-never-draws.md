@@ -1,6 +1,6 @@
 # C311. The gate's searches drew no stick, and at most eight seats
 
-**State:** fixed, but that the rig hangs no game. **Found by:** a review.
+**State:** fixed. **Found by:** a review.
 
 ## How it showed
 They found neither W207 nor R232 nor R233. The adversary never drew the `fair` bit, and the rig and the audit stopped at eight seats too.
@@ -17,7 +17,7 @@ To add draws to the usual search would have dealt every seed anew. So these are 
 - The rig's `wide` cases have up to twelve seats, sticks, busy buttons, and leaves beside faults. The gate runs two.
 
 ## What is left
-The audit now has a deck of 9 to 12 seats, `large`, which the gate does not run. The rig has no liars, and `skidline peer` has no way to make its game hang.
+The audit now has a deck of 9 to 12 seats, `large`, which the gate does not run. The rig has no liars. Its `games` cases hang a real game's thread, and the gate runs none of those.
 
 ## Tests
 `the_wide_search_draws_what_the_usual_one_does_not` in `crates/lab/src/search/tests.rs`, and `crates/lab/tests/bugs/twelve.rs`.

@@ -1,9 +1,9 @@
-//! One member of a party, for `cups.py`: `member NUMBER LIFE MEMBERS`, in the cup's folder. Build it in crates/party/src/bin.
+//! One member of a party, for `cups.py`: `member NUMBER LIFE MEMBERS`, in the cup's folder. Build it in crates/party/src/bin, as `member`.
 //!
 //! It prints all that it sends and gets. It loses datagrams, obeys the file `cut`, and plays back what it has ever sent.
 
 use skidline_net::{DataFolder, Launch, Threads, fresh_key};
-use skidline_party::{Contact, Contender, Event, Network, Options, OverUdp, Party, To, is_partys};
+use skidline_party::{Contact, Contender, Event, Invitation, Network, Options, OverUdp, Party, To, is_partys};
 use skidline_sync::{Frame, Game, PublicKey, Racer, Seat, Seats, SecretKey, Time, Wake};
 use std::io::{self, Write};
 use std::time::{Duration, Instant, SystemTime};
@@ -63,6 +63,9 @@ struct Line {
 }
 
 impl Network for Line {
+    fn introduce(&mut self, party: &Invitation, own: &PublicKey) {
+        self.udp.introduce(party, own)
+    }
     fn address(&self) -> Vec<u8> {
         self.udp.address()
     }
