@@ -423,7 +423,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [C41. Now and then Wine failed to start a process, and said nothing](C41-wine-fails-to-start.md) | fixed | None to players |
 | [C252. `check` never looked at a late proof](C252-check-ignores-proofs.md) | fixed | None known |
 | [C307. `check` flagged a race in which one seat has two glitches](C307-a-second-glitch.md) | fixed | None |
-| [C311. The gate's searches drew no stick, and at most eight seats](C311-what-the-search-never-draws.md) | fixed, but that the rig hangs no game | About 20 minutes of one core in the gate, in steps that use every core |
+| [C311. The gate's searches drew no stick, and at most eight seats](C311-what-the-search-never-draws.md) | fixed | About 20 minutes of one core in the gate, in steps that use every core |
 | [C334. `check` said that every promise held in races that show a known bug](C334-excuses-pass-for-held.md) | fixed, but that a hold still fails no run of `check` | A race with a hold is checked twice |
 | [C401. A crash could pass the tests behind routers, and luck could fail them](C401-a-crash-passes-the-tests-behind-routers.md) | fixed | Both need a C compiler |
 | [C510. The audit's self-test needed a lucky race](C510-the-audit-needed-a-lucky-race.md) | fixed | None |
