@@ -86,7 +86,9 @@ class OnlineRace(Race):
         self.note("out" if "Result verified" in line else "err", seat=peer.seat, life=peer.life, line=line)
 
     def traces(self, s="*"):
-        return self.folder.glob(f"pc-{s}/**/seat-*.jsonl")
+        # Not by `**`, which fails if a peer removes its `door-ID` meanwhile.
+        race = "race-*/*/heat-*" if self.case.way == "ticket" else "league-*/*"
+        return self.folder.glob(f"pc-{s}/{race}/seat-*.jsonl")
 
     def first_show(self):
         return (shown := super().first_show()) and shown - WALL_AHEAD_US / 1e6
