@@ -1,6 +1,8 @@
 //! Half pace, and machines that wake their peers late.
 
-use skidline_lab::figures::Figure::{CpuPercent, LagMedianFrames, StallPercent, UploadKbit};
+use skidline_lab::figures::Figure::{
+    CpuPercent, LagMedianFrames, RejoinMs, StallPercent, UploadKbit,
+};
 use skidline_sync::Seats;
 
 use crate::screens::race;
@@ -22,6 +24,13 @@ fn half_pace_saves_a_third_of_a_sticks_upload_and_shows_every_frame() {
 fn half_pace_costs_no_input_in_heavy_jitter() {
     race("jitter", &["seconds=15", "game.display_hz=60", "config.pace='half'"])
         .untouched(Seats::USUAL);
+}
+
+#[test]
+fn a_seat_at_half_pace_is_back_within_a_second_of_a_cut() {
+    let cut = "fault=[{ at_s = 2.3, kind = 'cut', seats = [0], for_s = 3.4 }]";
+    let race = race("metro", &["seconds=15", "game.display_hz=60", "config.pace='half'", cut]);
+    assert!(race.figure(RejoinMs) < 1_000.0, "{} ms", race.figure(RejoinMs));
 }
 
 #[test]

@@ -26,7 +26,9 @@ impl Bolster {
             (true, true) => (padded + ONE_FRAME - 1).div_euclid(ONE_FRAME) * ONE_FRAME,
         };
         let total = self.total.unwrap_or(cushion);
-        let total = (total + (wanted - total).clamp(-EASE, EASE)).max(cushion);
+        let total = total + (wanted - total).clamp(-EASE, EASE);
+        // A long stall's cushion goes at once, and a screen that stayed so far behind would keep its seat out.
+        let total = total.clamp(cushion, cushion + 2 * ONE_FRAME);
         self.total = (total > cushion).then_some(total);
         total
     }
