@@ -106,6 +106,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [promises-with-the-new-time-out](promises-with-the-new-time-out.md) | The same on an overloaded machine, after the mends of the time-out and the cup. |
 | [promises-of-the-league](promises-of-the-league.md) | The same for the league, its upgrade and its stack. |
 | [promises-on-0366dbbc](promises-on-0366dbbc.md) | A small part of that check for version 7, with leases and the archive, and what is left of it. |
+| [promises-on-version-7](promises-on-version-7.md) | That check for races, parties, tabs, guests and bots, with hung games and half pace, and again on the final code. |
 | [full-size](full-size.md) | Real clients at 249 and 543 races, through five faults. At the second the league fell behind, and the run's failover failed. |
 | [where-the-time-goes](where-the-time-goes.md) | Real clients on 139 machines: each phase beside its limit, and what breaks first. |
 | [separate-machines](separate-machines.md), [ggrs](ggrs.md), [baseline](baseline.md) | Comparisons. |

@@ -60,6 +60,9 @@ Signing early is the mend. The others get no input later than at full pace, so w
   that it measures, so it now takes two frames off those. The same two races failed again (`sim scenarios/jitter.toml --races 1000 --set config.pace=half --set game.display_hz=60`: 224 and 409).
   The next guess is silence: with half the datagrams, all seven jittery links are quiet for four frames by chance. With two links it is indeed far commoner ([R1500](bugs/R1500-half-pace-takes-chance-for-a-gap.md)).
 
+**A seat that had been cut off stayed out for 12 s more**, if it had a display. [Real races](promises-on-version-7.md) found that: the search above had not.
+The bolster eased its sum with the cushion. A stall's cushion of a second goes at once, but that sum went at 1 ms a beat, and a seat so far behind signs nothing. Now the bolster is two frames at most.
+
 It is off in a duel, which has no extra delay; for a seat that is out, which must show that it is in time; and on one thread, where the trial stalled 6 to 45%.
 
 ## Why a game's default is full pace
