@@ -100,7 +100,7 @@ def judge(folder: Path, n: int) -> tuple[Counter, list]:
     broken += [it for it in faults if it[1] == "died"]
     logs = {tuple(map(int, it.name.split("-")[1:])): it.read_text().split("\n")[:-1] for it in folder.glob("log-*")}
     starts, results, calls, views, last_sent, heard, whole = *(defaultdict(set) for _ in range(3)), {}, {}, {}, set()
-    placings = set()
+    placings, had_places = set(), defaultdict(set)
     for (m, life), lines in sorted(logs.items()):
         last, gaps, places, loads = {}, set(), {}, set()
         for line in lines:
@@ -143,10 +143,12 @@ def judge(folder: Path, n: int) -> tuple[Counter, list]:
                 last_sent[m] = (life, int(rest[0]))
             elif what == "view":
                 views[m] = " ".join(rest).split(" | ")
+                for who, place in json.loads(views[m][0]):
+                    had_places[who].add(place)
         heard[m] = last
     for m in range(n):
         broken += [("last message lost", m, s) for s, (life, it) in last_sent.items() if s != m and heard[m].get((s, life)) != it]
-    for name, sets in (("two starts", starts), ("two results", results), ("a life twice", calls)):
+    for name, sets in (("two starts", starts), ("two results", results), ("a life twice", calls), ("two places", had_places)):
         broken += [(name, key) for key, it in sets.items() if len(it) > 1]
     broken += ["a seed twice"] * (len({min(it)[2] for it in starts.values()}) < len(starts))
     broken += ["no race of all in the calm"] * (len(whole) < n)
