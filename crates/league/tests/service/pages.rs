@@ -84,7 +84,9 @@ async fn a_player_whose_name_was_never_listed_is_found_in_any_case_and_alphabet(
     field.sql(r#"UPDATE races SET names = '["Émile","Иван"]'"#).await;
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
     for _ in 0..2 {
-        field.until_found("SELECT 1 AS found WHERE (SELECT COUNT(*) FROM names) = 2").await;
+        // A newcomer may also have been listed with no name, just before its race was counted.
+        let named = "SELECT COUNT(*) FROM names WHERE name <> ''";
+        field.until_found(&format!("SELECT 1 AS found WHERE ({named}) = 2")).await;
         for (key, text) in race.keys.iter().zip(["éMI", "иВАН"]) {
             let page = read(&field, &format!("/players?q={text}")).await.1;
             assert!(page.contains(&key.public().to_string()), "{text} is not found");
