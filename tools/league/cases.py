@@ -1017,7 +1017,11 @@ async def crowd_takes_the_files(rig):
     assert (await copy.get("/health"))[0] == 503
     crowd = [await asyncio.open_connection("127.0.0.1", copy.port) for _ in range(400)]
     await asyncio.sleep(1)
-    await asyncio.to_thread(pg.start)
+    starting = asyncio.create_task(asyncio.to_thread(pg.start))
+    # Or it would drop its idle connection during a slow start, and its next would wait behind the crowd.
+    while not starting.done():
+        await asyncio.gather(copy.get("/health"), asyncio.sleep(1))
+    await starting
     # The league lets a silent connection go after 30 s.
     await until(lambda: is_healthy(copy), "it can't connect to its database", 15)
     [writer.close() for _, writer in crowd]
