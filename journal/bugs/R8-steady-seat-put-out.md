@@ -34,6 +34,9 @@ In `rejoins-beside-half-snapshots`, which a tester found in 3 of 16 real races, 
 
 A tester saw one more such loss, once, in `tools/audit/run --races 32 --deck standard --seed 61`: three seats with uplinks of 1 Mbit came back from a cut, and one lost 8 inputs. The simulator held in 24 of 24, and it is not traced.
 
+In `the-seat-between-the-rest-dies`, five seats are 130 ms apart and each is 10 ms from a sixth. As that dies, several of them lose an input or two, on 15 seeds of 20, and on none with version 6.
+It is 4 of 20 if the death comes 6 s later, and none if the sixth is 40 ms from each. So the likely cause is that their deadlines suited inputs which came by way of it. It is open, and no fix was tried.
+
 ## Tests
 The R8 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. The open ones are in `crates/lab/tests/bugs/known_issues.rs`.
 

@@ -167,6 +167,8 @@ known! {
         "bait" => AtMost(StallPercent, 10.0);
     half_pace_in_heavy_jitter_gives_no_steady_seat_a_longer_delay, "known issue R1500":
         "half-pace-and-jitter-among-three" => NotFlagged(TAKES_A_DELAY);
+    the_death_of_a_seat_that_is_near_all_the_rest_costs_them_no_input, "known issue R8":
+        "the-seat-between-the-rest-dies" => NotFlagged(LOSES_AN_INPUT);
 }
 
 #[test]
