@@ -182,7 +182,9 @@ fn keep(
         file.set_len(0).and_then(|()| file.set_modified(SystemTime::now()))?;
     }
     let _it_may_have_gone_on = answer.send(Some(Ok(files.iter().any(|it| !it.1))));
-    let _they_are_only_empty_files = sweep(&folder);
+    // Not on this thread: among many files it takes long, and a holder that doesn't stamp seems frozen.
+    let _they_are_only_empty_files =
+        thread::Builder::new().name("skidline-sweep".into()).spawn(move || sweep(&folder));
     // One that races beside a frozen holder stamps that file too, and takes it when it can.
     loop {
         match beats.recv_timeout(FROZEN / 6) {

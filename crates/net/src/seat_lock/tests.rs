@@ -106,6 +106,19 @@ fn only_old_locks_that_nobody_holds_are_removed() {
     assert_eq!(["held", "old", "new"].map(|it| folder.join(it).exists()), [true, false, true]);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_holder_does_not_seem_frozen_however_long_it_takes_to_remove_those() {
+    let place = tempdir().unwrap();
+    // Opening a pipe waits for a writer, and none comes.
+    let pipe = own_folder(place.path()).unwrap().join("old");
+    nix::unistd::mkfifo(&pipe, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let both_ends = File::options().read(true).write(true).open(pipe);
+    both_ends.and_then(|it| it.set_modified(SystemTime::now() - 2 * FORGOTTEN)).unwrap();
+    let mut holder = take(&place, "seat").unwrap();
+    assert_eq!(beside(&mut holder, || take(&place, "seat").err()), Some(SeatTaken));
+}
+
 #[cfg(unix)]
 #[test]
 fn no_missing_or_stuck_disk_keeps_a_launch_out() {
