@@ -110,7 +110,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [full-size](full-size.md) | Real clients at 249 and 543 races, through five faults. At the second the league fell behind, and the run's failover failed. |
 | [where-the-time-goes](where-the-time-goes.md) | Real clients on 139 machines: each phase beside its limit, and what breaks first. |
 | [separate-machines](separate-machines.md), [ggrs](ggrs.md), [baseline](baseline.md) | Comparisons. |
-| [final-figures](final-figures.md) | The simulated figures on a fresh seed, beside version 4 and GGRS. |
+| [figures-of-version-7](figures-of-version-7.md), [final-figures](final-figures.md) | The figures on fresh seeds, beside their goals and earlier versions: of version 7, and of version 5. |
 | [promises-on-9ac88b22](promises-on-9ac88b22.md), [promises-on-efde7019](promises-on-efde7019.md), [promises-on-8093685b](promises-on-8093685b.md), [promises-on-5b4cea25](promises-on-5b4cea25.md), [promises-past-runs](promises-past-runs.md) | The promises, checked on the releases of versions 5 and 6. |
 | [version-6](version-6.md), [when-a-leaver-may-go](when-a-leaver-may-go.md), [one-more-word](one-more-word.md), [detours](detours.md), [sticks](sticks.md) | What is behind the fixes of version 6. |
 | [join](join/README.md) | How two trees became version 7, and what was nearly lost: [the rules](join/the-rules.md), [the lab](join/checker-and-tables.md), [the model and the audit](join/model-and-audit.md), [sockets and folders](join/sockets-and-folders.md), [the transports](join/transports.md), [the lobby and the page](join/lobby-and-page.md), [the bindings](join/bindings.md), [the league](join/league.md) and [saved files](join/saved-files.md). |

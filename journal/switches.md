@@ -18,7 +18,7 @@ The worst stall was at most 0.22% in each. So `Trusting` gains only where every 
 ## A fitted input delay
 
 A party fits the delay to its round trips, unless `fits_input_delay` is cleared, or in C `keeps_input_delay` is set. `skidline population` fits it only with `--choose-delay`, so that its figures are those of the default `Config`.
-In [800 races of the population](../docs/figures.md#real-players), fitting took the mean lag from 7.65 to 6.86 frames, and the mean stall from 0.39 to 0.49%. As many inputs were lost.
+In 800 races of the population, fitting took the mean lag from 7.65 to 6.86 frames, and the mean stall from 0.39 to 0.49%. As many inputs were lost.
 
 ## Two that trade no speed
 
