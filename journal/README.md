@@ -104,7 +104,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [promises-on-earlier-versions](promises-on-earlier-versions.md), [promises-on-version-5](promises-on-version-5.md), [promises-with-holders](promises-with-holders.md), [promises-after-the-last-mends](promises-after-the-last-mends.md) | Real processes under faults, held to each promise. |
 | [promises-on-every-transport](promises-on-every-transport.md), [promises-past-verdicts](promises-past-verdicts.md) | The same among 2 to 12, over iroh, ICE and TURN too, and the verdicts from before that. |
 | [promises-with-the-new-time-out](promises-with-the-new-time-out.md) | The same on an overloaded machine, after the mends of the time-out and the cup. |
-| [promises-of-the-league](promises-of-the-league.md) | The same for the league, its upgrade and its stack. |
+| [promises-of-the-league](promises-of-the-league.md), [promises-of-the-league-on-version-7](promises-of-the-league-on-version-7.md) | The same for the league, its upgrade and its stack, and then with leases, restores and the archive. |
 | [promises-on-0366dbbc](promises-on-0366dbbc.md) | A small part of that check for version 7, with leases and the archive, and what is left of it. |
 | [promises-on-version-7](promises-on-version-7.md) | That check for races, parties, tabs, guests and bots, with hung games and half pace, and again on the final code. |
 | [full-size](full-size.md) | Real clients at 249 and 543 races, through five faults. At the second the league fell behind, and the run's failover failed. |

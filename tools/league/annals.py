@@ -220,11 +220,16 @@ class Annals:
             status, _, _ = await self.send(race.keys[0], f"/v1/races/{race.id}/result", forged)
             self.checker.hold("P52: a forged result is refused", status != 200, race.id)
         await asyncio.gather(*(self.hand_in(race, *it) for it in papers))
-        for seat in plan.cheaters:
-            for _ in range(2):
-                status, _, asked = await self.send(race.keys[seat], "/v1/queue", entry(mode="duel", build="barred"))
-                if not self.record.went_back(called_at(race.id), time.time()):
-                    self.checker.hold("P55, P121: a cheater is barred", status not in (200, 202), f"{race.id} {asked}")
+        await asyncio.gather(*(self.try_the_bar(race, it) for it in plan.cheaters))
+
+    async def try_the_bar(self, race: Race, seat: int) -> None:
+        """A 202 shows nothing, since a copy that can't look in time gives that too."""
+        body, status, end = entry(mode="duel", build="barred"), None, time.time() + 150
+        while status not in (200, "barred") and time.time() < end:
+            status, _, _ = await self.send(race.keys[seat], "/v1/queue", body | {"protocol": self.protocol})
+            if self.record.went_back(called_at(race.id), time.time()):
+                return
+        self.checker.hold("P55, P121: a cheater is barred", status == "barred", f"{race.id}, seat {seat}: {status}")
 
     async def hand_in(self, race: Race, wait: float, seat: int, paper: Any) -> None:
         await asyncio.sleep(wait)

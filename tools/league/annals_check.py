@@ -248,8 +248,9 @@ class Checker:
         for it in record.receipts:
             is_unsaved = any(start < it.asked and it.got < end for start, end in record.frozen)
             hold("P51, P135: no receipt goes out without the database", not is_unsaved, (it.asked, it.got, it.said))
+        confirmed = {it.said["race"]: it.got for it in reversed(record.receipts)}
         for at, race in (it for it in record.unknown if it[1] not in record.too_late):
-            saved = min([at, *(it.got for it in record.receipts if it.said["race"] == race)])
+            saved = min(at, confirmed.get(race, at))
             is_due = record.went_back(called_at(race), at) or any(called_at(race) < it < saved for it in record.wiped)
             hold("P51, P135: a race is unknown only after a restore, or the loss of every disk", is_due, (at, race))
         given = defaultdict(set)
@@ -285,3 +286,10 @@ class Checker:
                 free = min(record.ended.get(one, float("inf")), called_at(one) + record.hold)
                 if not record.went_back(called_at(one), called_at(other)):
                     hold("P91, P135: a key is in one race at a time", called_at(other) > free - 0.01, (key, one, other))
+        for it in record.receipts:
+            race, state = it.said["race"], it.said["state"]
+            if state in ("void", "conflict") or "forks" in it.paper and it.said["result"]:
+                for key in (self.rosters[race]["keys"][seat] for seat in record.plans[race].cheaters):
+                    later = [at for at in map(called_at, given[key]) if at > it.got]
+                    is_barred = all(record.went_back(it.asked, at) for at in later)
+                    hold("P55: a cheater is called no more", is_barred, (key, race))
