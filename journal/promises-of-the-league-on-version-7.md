@@ -52,7 +52,7 @@ Four earlier runs were flagged by the trial's own mistakes. Its notary signed tw
 
 | flag | cause |
 |---|---|
-| A | The tables differed across the upgrade, and the trial did not say how. The start that got through lived on while PostgreSQL was restarted, and one race had all its records and a hearing that was due. So it most likely rated that race, as it should. That was **not reproduced**, in four tries. Those starts now end no hearing, and the trial names each row that differs |
+| A | The tables differed across the upgrade, and the trial did not say how. The start that got through lived on while PostgreSQL was restarted, and one race had all its records and a hearing that was due. So it most likely rated that race, as it should. That was **not reproduced**, in two short tries. Those starts now end no hearing, and the trial names each row that differs. Every upgrade since was whole |
 | B | The audit of `league load` found 2,747 faults. It reads one season, and the season had turned. For four players that were looked up, the two seasons add up to what it expected. A run with a crowd now has no turn |
 | C | It was starved, and had too few receipts to go on. Its first check held |
 | D | 32 races were `unknown` with no restore. They were called with the database frozen. For the next 67 s the starved copies saved nothing, and then all three lost their disks. The manual says that such races come back with their players, and all did. The checker had allowed that only for races of the last freeze |
@@ -94,5 +94,6 @@ No league of version 7 is saved. Its tables are the newest, so it would test no 
 | `crowd_takes_the_files` asks `/health` while PostgreSQL starts | As strict. The copy must still open a connection beside the crowd, within 15 s |
 | Two tests of relays wait for the link before they ask for its path | As strict: it must still be direct |
 | Their races beat at 60 Hz, and make up for a late wake | As strict. They send no less than before |
+| Two tests of leases first wait until both copies know each other | As strict. That rules out only a pool's move while rows are deleted by hand under running copies, which is no promise |
 
 The mends of iroh's path and of the seat lock's sweep were read too, and no fault was found.
