@@ -20,6 +20,20 @@ async fn name_of(url: &str) -> CopyName {
     answer.headers()[COPY_HEADER].to_str().unwrap().parse().unwrap()
 }
 
+/// Until then a pool may move, and its keys leave the copy that has called them.
+async fn until_each_knows_the_other(field: &Field) {
+    let (league, target) = (field.copies[0].league(), "DELETE /v1/queue");
+    for (one, other) in [(0, 1), (1, 0)] {
+        let name = Some(name_of(&field.urls[other]).await);
+        until("that each knows the other", async || {
+            let signed = Credentials::sign_for(name, &fresh_key(), &league, unix_ms(), target, b"");
+            send(&field.urls[one], target, ("authorization", &signed.to_string()), b"").await.0
+                == 204
+        })
+        .await;
+    }
+}
+
 /// Asks until it is called or refused, beside a rival.
 async fn ask_on(field: &Field, key: &SecretKey, entry: &Entry) -> Result<Signed, Error> {
     let ask = async {
@@ -80,10 +94,12 @@ async fn only_a_copy_may_ask_what_copies_ask() {
 #[tokio::test]
 async fn an_old_database_calls_no_life_that_has_been_called_before() {
     let (mut field, key, its) = (Field::open("--seats 2").await, fresh_key(), entry(""));
+    until_each_knows_the_other(&field).await;
     let (began, first) = (unix_ms(), ask_on(&field, &key, &its).await.unwrap());
     field.sql("DELETE FROM tickets; DELETE FROM calls; DELETE FROM races").await;
     let again = ask_on(&field, &key, &its).await;
-    assert!(again.map_or_else(|it| it.is("missed"), |it| it.text == first.text));
+    let is_no_other = again.as_ref().map_or_else(|it| it.is("missed"), |it| it.text == first.text);
+    assert!(is_no_other, "{again:?}");
     field.restart().await;
     let its = Entry { waited_ms: Some((unix_ms() - began) as u32), ..its };
     assert_eq!(refusal(ask_on(&field, &key, &its).await), (409, "missed".into()));
@@ -189,6 +205,7 @@ async fn copies_that_come_together_are_filed_together_and_a_bad_one_spoils_none(
 #[tokio::test]
 async fn any_copy_frees_the_players_of_a_race_that_too_few_were_told_of() {
     let (mut field, all) = (Field::open("--seats 2 --seconds 3600").await, keys(2));
+    until_each_knows_the_other(&field).await;
     field.race_without_the_first(&all).await;
     field.until_found("SELECT race FROM handouts WHERE kind = 2").await;
     // As if it were called a minute ago.
