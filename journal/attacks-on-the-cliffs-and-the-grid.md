@@ -57,7 +57,7 @@ A seat that only ever had one frame of delay has no earlier fall, and is as it w
 |---|---|
 | `0e0d455e`, the seat lock | Yes. It no longer races the holder's thread, and now also demands that only a beat tells the game |
 | `back_in_vain`, in the checker | An excuse, but only for drops within such a return. `check/tests/returns.rs` now fails if it is absent, or wider in any of three ways |
-| `had_driven_in` and `went`, in the checker | Wider. The first spares only a seat that drove over the line, whose place no removal changes. The second begins a window when the seat went. No spoiled trace tests either |
+| `had_driven_in` and `went`, in the checker | Wider. The first spares only a seat that drove over the line, whose place no removal changes. The second begins a window when the seat went. The first turned out to spare nothing more, and is deleted. `check/tests/windows.rs` has the second, and what is left of the first |
 | `KeepsNone`, loosened twice after it failed on more seeds | It spares the same kind of seat, and still catches the race that it was written for |
 | `resigned-and-recovered`, and the roll's test of `expired` | They demand the opposite now, since the rule has changed. The old demands stand for a seat that is in time, and for version 6 |
 | The two tests of an admission's witnesses, and the cushion's cap | They follow the new rules |

@@ -45,7 +45,8 @@ A test of the roll had `expired` remove no active seat, which it now demands of 
 
 The row first demanded that any result removes both seats, on 7 seeds. On 20 that failed twice. In the race that was traced, seat 6 had crossed the line on its own inputs, and was struck 6 frames later.
 No finish has ever waited for such a seat, and a removal would leave it its place. In two others it had signed every frame of the race, and the result came before it was back. The row now spares just those cases.
-The checker spared them too, but went by how far the race had signed. It now also goes by the seat's own inputs, which in a stall are further on.
+The checker spared them too, but went by how far the race had signed. It was made to go by the seat's own inputs too, on the guess that in a stall those are further on.
+That could spare no further race, since how far the race has signed is the most that any seat has, so it is deleted.
 
 ## What is left
 

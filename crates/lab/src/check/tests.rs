@@ -4,6 +4,7 @@ mod hangs;
 mod known;
 mod places;
 mod returns;
+mod windows;
 
 use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, PerSeat, Seats, Why};
 
