@@ -24,5 +24,5 @@ They came back one at a time, and the twenty-seed table then ran on them togethe
 | the table, 1 of 20 | The quicker admission's own row. It had been run on six seeds, and this failure was overlooked in the first whole run | Taken out again |
 | the gate, 1 of 20 | The first mend of the lag kept a far seat out | [A narrower one](downloads.md) |
 
-**One test of the table passes or fails by its deal.** Among twelve, `a-fetch-of-forty-seconds` has lines of 236 kbit/s, and stalls 98% of the time. On eight seeds it broke a promise in 4 with one build and in 1 with the next, whose first is the table's. A seat gives up on a race that stands still, and the rest then finish and remove it.
-That is a wrong place, in a race that nobody could play. It is not traced or mended, and version 6 was not tried on it.
+**One test of the table passed or failed by its deal.** Among twelve, `a-fetch-of-forty-seconds` has lines of 236 kbit/s, and stalls 98% of the time. On eight seeds it broke a promise in 4 with one build and in 1 with the next, whose first is the table's. A seat gives up on a race that stands still, and the rest then finish and remove it.
+That was a wrong place, which version 6 gives too. It is [W316](bugs/W316-a-strike-that-never-comes.md), and mended.

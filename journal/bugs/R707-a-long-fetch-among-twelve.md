@@ -18,6 +18,7 @@ To have a certificate restore the patience of a peer that chases the race by its
 To have voters believe a seat that says its patience is nearly spent would let any quitter deny the result, and was not built.
 
 ## What is left
+A peer that did not know that it was out still gave up. That was [W316](W316-a-strike-that-never-comes.md).
 On such lines the new process may still never get in. That is R10. To send a ruling's datagrams in another order each time was not tried.
 
 ## Tests

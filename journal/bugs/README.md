@@ -59,6 +59,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W313. One glitch that repeats removes a player whose state is big](W313-a-glitch-in-a-big-state.md) | fixed in part | A repair hashes its own state once more |
 | [W314. Two restarts undid frames that the dead had settled](W314-two-restarts-undo-frames.md) | fixed, but beside new processes that have given no word, and leavers whose games have hung | A result is given up for safety |
 | [W315. A liar hid a standstill, and the seat that gave up was last](W315-a-paced-backlog.md) | fixed | After a long standstill, a seat that is out won't time out one that it has not heard since |
+| [W316. A seat that lacked a strike gave up on a race that went on](W316-a-strike-that-never-comes.md) | fixed | A peer that never gets the log stays for as long as the race moves |
 | [W420. Liars could hide a standstill from a new process](W420-liars-hide-a-wait.md) | fixed | With so few reports, a liar or a clock that has jumped can make a new process withhold its vote on a time-out |
 | [W421. A seat that was out at the finish, and dead before it, kept its place](W421-dead-before-the-finish.md) | fixed | None if the seat votes on the last frame |
 | [W503. A racer showed a spectator false frames for a whole race](W503-false-frames-for-a-whole-race.md) | fixed | If an honest feed skips four certificates running, its spectators jump ahead to a snapshot |

@@ -65,6 +65,9 @@ pub const ROWS: &[Row] = &[
     row("X8", "two-liars-accuse-both-sides-of-a-split", &[NobodyRemoved]).slow(5),
     row("W421", "a-death-just-before-the-line", &[Removes(3), Last(3)]).slow(1),
     row("W315", "paced-backlog-hides-a-standstill", &[Keeps(&[0])]),
+    row("W316", "a-strike-that-never-comes", &[NotFlagged("gave up on a race"), OverWithin(220)])
+        .unchecked()
+        .slow(4),
     row("R80", "a-sleeper-that-quits-denies-the-result", &[ResultFor(&[0, 1])]),
     row("R80", "a-sleeper-of-eight-quits", &[ResultFor(&[5])]),
     row("R81", "a-fetch-of-forty-seconds", &[Races(2, 15)]),
