@@ -32,7 +32,7 @@ Its admission [wanted words](bugs/W314-two-restarts-undo-frames.md#beside-holder
 The last is built, since it is just what a holder must do. None of the 627 broke a promise with it. The row `a-late-input-and-two-restarts` has the race.
 The model's claim had to change: a witness has decided the frame, or holds all its cells if it has no drop. It is now made of every settled frame, and not only the last. With the model's usual reach of two frames for an acknowledgement no mutant of this rule broke anything, so it runs with the real reach too.
 
-**The code of the rest of this section is at `3a327e01`, and not in the tree.** That still lost more than version 6. After a cut the admission waited a round trip for the others to acknowledge that seat's cells, and after a naming it waited for the strike. Both waits are gone:
+That still lost more than version 6. After a cut the admission waited a round trip for the others to acknowledge that seat's cells, and after a naming it waited for the strike. Both waits are gone:
 
 - **What is acknowledged after a naming counts,** since a new process takes that over too.
 - **No witness is wanted of a cell that too few hold.** A frame on holders needs half of the members besides the dead for each cell, and the cells of a seat that was cut off have not had them. The wrong guess was that any cell which is signed may have been settled.
@@ -42,10 +42,35 @@ The first draws were not kept. These are of [`draw.py`](data/attacks-on-version-
 | races with no result | version 6 | before | now |
 |---|--:|--:|--:|
 | 630 draws of seed 1 | 55 | 59 | 53 |
-| `two-restarts-beside-a-cut-among-five`, which is a row | 0 of 20 | 6 of 6 | 0 of 20 |
+| [`two-restarts-beside-a-cut-among-five`](data/attacks-on-version-7) | 0 of 20 | 6 of 6 | 0 of 20, and on a later build **1 of 20** |
 | [the same among four](data/attacks-on-version-7) | 0 of 20 | 6 of 6 | **1 of 20** |
 
 In the one that is lost, all have prevoted before the cut ends, and the second seat dies 230 ms after that, before a prevote has been sent to it again. The rest of the losses are restarts that come too close for any version ([X3](bugs/X-no-fix.md)), of which each loses some that the other does not.
+
+### What the race among five shows
+
+It was taken for a matter of haste, and then of a vote that is sent again too late. Both guesses were wrong. It has two causes.
+
+**A deadlock lost 19 races of 20.** The first new process is admitted just as soon as in version 6, and the second seat dies before it has given its word at that height. So the new process can't halt, and there is no strike.
+Version 6 then admits the second one too. Here all knew a naming, so no acknowledgement counted, no word could come, and the admission waited for that strike for good. Every seat had a live process.
+
+**The rest is a lost datagram.** In the race that was traced, one voter prevoted 13 frames after the others, though it had its witnesses. By its timing, it had lost the dead seat's last datagram and got that cell by asking a relay, so the stream seemed to flow for longer.
+Among five every voter is needed, and the second seat died first ([X3](bugs/X-no-fix.md)). Four links that lose 2% each would give 8%. By reading, version 6 has that cell sooner by a second path, which a link with much margin no longer gets. That saves upload.
+
+| among five, on the first seeds of seed 1 | no result |
+|---|--:|
+| before | 19 of 20 |
+| an acknowledgement counts after a naming, but only once frames have stood for 2 s | 1 of 20, 1 of 60, 9 of 150 |
+| the same with the default finality, which is all that version 6 has | 9 of 150 |
+| it counts at once | 1 of 20 |
+| **and no witness is wanted of a cell that too few hold** | 1 of 20, and of 400 on an earlier build 28 |
+| the same with no loss of datagrams | 0 of 20 |
+| version 6, with the first death 10 ms sooner and 10 ms later | 0 of 60, and 1 of 60 |
+
+The wait of 2 s would have changed fewest races, but among four it loses 20 of 20. There the seat that is cut off waits for witnesses of its own cells.
+To follow a seconded admission while the stream still flows was not built: the others' prevotes come a frame too late for that. To date a relayed cell by when it was signed would do, but changes who is in touch in every race.
+
+**So the loss of about 6% stays, where version 6 has about 1%, and these two races are no rows.** Their copies with no loss are (`two-restarts-and-a-clean-cut-among-four` and `-five`).
 
 ## Two finds in a mend for full lines
 

@@ -23,7 +23,7 @@ The bound is now the least of those ends, each by the most that this peer holds 
 To wait 2 s for a standstill instead was not built: the first of those races leaves half a second.
 
 Words were still too much to ask. If the dead seat's verdict on a late input dies with it, nobody can decide its last frames, and the admission waited for a strike. A second restart in that time cost the result.
-A new process takes over acknowledged cells as it does words, so a member that acknowledges every racer's cell that far, as the voter holds it, is a witness too. [The attacks](../attacks-on-version-7.md#two-restarts-beside-a-late-input) have the numbers.
+A new process takes over acknowledged cells as it does words, so a member that acknowledges every racer's cell that far, as the voter holds it, is a witness too, even after a naming. And no witness is wanted of a cell that too few may hold. [The attacks](../attacks-on-version-7.md#two-restarts-beside-a-late-input) have the numbers.
 
 ## What is left
 While the last life is still heard, one witness does. Its word goes on, so far members never caught up with it, and no admission came.

@@ -165,6 +165,7 @@ mutants! {
     only_decided_frames_need_witnesses breaks FramesHaveWitnesses in a_restart(Design::on_holders(3));
     streams_end_where_the_voter_is breaks FramesHaveWitnesses in a_restart(Design::on_holders(3));
     one_cell_makes_a_witness breaks FramesHaveWitnesses in a_restart(Design::on_holders(3).at_full_scale());
+    a_frame_has_a_holder_more breaks FramesHaveWitnesses in a_restart(Design::on_holders(4).at_full_scale());
     one_witness_will_do breaks FramesHaveWitnesses in a_restart(Design::on_holders(6));
 
     jury_under_a_quorum breaks ADropTakesAQuorum in holders(8, 1);

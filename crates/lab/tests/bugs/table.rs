@@ -59,6 +59,8 @@ pub const ROWS: &[Row] = &[
     row("W207", "fork-of-seat-9", &[Void]),
     row("W314", "two-restarts-and-a-deaf-third", &[SettledIsFinal]),
     row("W314", "a-late-input-and-two-restarts", &[SettledIsFinal, ResultFor(&[0, 1, 2])]),
+    row("W314", "two-restarts-and-a-clean-cut-among-four", &[SettledIsFinal, ResultFor(&[0, 3])]),
+    row("W314", "two-restarts-and-a-clean-cut-among-five", &[SettledIsFinal, ResultFor(&[0, 1])]),
     row("X8", "away-while-restarts-stop-the-finish", &[KeepsNone(&[5, 6])]).slow(20),
     row("X8", "back-too-late-from-a-standstill", &[Removes(5), Removes(6), Removes(7)]),
     row("X8", "a-liar-says-that-it-hears-everyone", &[NobodyRemoved, ResultFor(&[1, 7])]).slow(5),

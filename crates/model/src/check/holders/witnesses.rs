@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use skidline_sync::{Frame, Seat, Seats};
 
 use super::code::keeps;
@@ -49,7 +50,7 @@ pub fn replace(design: Design, seeds: Range<u64>) -> Findings {
 impl Process {
     /// How far the last life of an active `seat` may have settled frames that no voter has decided. Reports are fresh from `since` on.
     ///
-    /// Such a frame is not beyond the end of any racer's stream. A racer with no fresh report is taken to be heard only through others.
+    /// Such a frame is not beyond the end of any racer's stream, nor beyond what enough may hold of it. A racer with no fresh report is taken to be heard only through others.
     fn may_stand_on_holders(&self, public: &Public, seat: Seat, since: usize) -> Option<Frame> {
         let roll = self.present(public);
         let held = |of| self.follows(public, &roll, of);
@@ -63,7 +64,21 @@ impl Process {
             reported.fold(held(of), Ord::max).1
         };
         let heard: Seats = fresh.iter().map(|its| its.by.0).chain([self.seat]).collect();
+        let members = self.log(public).lineup.members();
+        let widely_held = |of: Seat| {
+            let said = |by| {
+                let said = fresh.iter().filter(|its| its.by.0 == by && its.word.is_some());
+                let said = said.map(|its| its.held[of]).filter(|it| it.0 == held(of).0).max();
+                if by == self.seat { Some(held(of)) } else { said }
+            };
+            let frames =
+                members.without(seat).iter().map(|by| said(by).map_or(Frame::NEVER, |it| it.1));
+            frames
+                .sorted()
+                .nth_back(members.len() / 2 - usize::from(keeps("a_frame_has_a_holder_more")))
+        };
         let ends = (roll.active() & heard).iter().map(end);
+        let ends = ends.chain(roll.active().iter().filter_map(widely_held));
         let is_owed =
             public.design.releases_on_holders && keeps("only_decided_frames_need_witnesses");
         roll.term(seat).filter(|_| is_owed).map(|_| ends.fold(held(seat).1, Frame::min))
@@ -79,8 +94,7 @@ impl Process {
         let words = self.words(public).filter(|its| its.word.is_some_and(|it| it.0 >= stood));
         let holders = self.agreeing(public).filter(|&(its, word)| {
             let has = |of| its.acknowledged[of].is_some_and(|it| it.1 >= stood);
-            let is_alike = !its.is_stopped && self.prints_alike(public, its, word);
-            let has_all = is_alike && racing.iter().all(has);
+            let has_all = self.prints_alike(public, its, word) && racing.iter().all(has);
             word >= counted && if keeps("one_cell_makes_a_witness") { has_all } else { has(seat) }
         });
         let witnesses = words.chain(holders.map(|it| it.0)).map(|its| its.by.0);
