@@ -13,11 +13,11 @@ In the race that was traced, seat 10 knew a naming and so settled nothing after 
 Any peer that would give up first takes the frames that more than a minority report, if it has settled over 120 fewer (`policy/ending.rs::reported_progress`). It asks neither its own roll nor how far it has decided.
 The voters allow for a peer that is 180 behind. A frame that is taken late earns no less than it would have at the time. It only keeps a peer there for longer, so what that peer has said of its patience stays true.
 
-| seeds 1 to 6 among twelve | a result | no result | a promise broken |
-|---|--:|--:|--:|
-| before | 2 | 4 | 2 |
-| the first mend, below | 5, of which two were not run again, since nobody gave up in them | 0 | 0, and one was stopped by hand |
-| version 6, on seeds 1 to 3 | 1 | 2 | 0 |
+| among twelve | a result | no result | a promise broken |
+|---|---|---|---|
+| before, on seeds 1 to 6 | 1 and 3, in which nobody gave up | 2, 4, 5 and 6 | 2 and 5 |
+| the first mend (below), on the four that had none | 2, 5 and 6 | 4, which was stopped by hand as it waited at the finish | none |
+| version 6, on seeds 1 to 3 | 1 | 2 and 3 | none |
 
 The model has no clock of patience, so it does not cover this rule.
 
