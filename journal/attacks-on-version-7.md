@@ -70,6 +70,7 @@ Among five every voter is needed, and the second seat died first ([X3](bugs/X-no
 The wait of 2 s would have changed fewest races, but among four it loses 20 of 20. There the seat that is cut off waits for witnesses of its own cells.
 To follow a seconded admission while the stream still flows was not built: the others' prevotes come a frame too late for that. To date a relayed cell by when it was signed would do, but changes who is in touch in every race.
 
+With this and [W316](bugs/W316-a-strike-that-never-comes.md), 2 of 100 drawn races have another digest. The table passed on its first run, with 384 rows and 8,326 races, and so did its races among twelve, the gate's four searches and the rows of `smooth` that have a restart.
 A second reader ran 2,000 races of restarts in turn, 1,500 of them built for stale reports, and none undid a frame. That is weak evidence: with no wait at all for frames on holders, none of 683 did either. So only the model tests this rule, and it takes fresh reports to be from after the death.
 
 **So the loss of about 6% stays, where version 6 has about 1%, and these two races are no rows.** Their copies with no loss are (`two-restarts-and-a-clean-cut-among-four` and `-five`).
