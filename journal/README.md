@@ -71,7 +71,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [abandoned-races](abandoned-races.md) | An abandoned race is rated as it last stood. Whoever likely quit was fined, until that hit the innocent too often. |
 | **The code** | [structure](structure.md) | One owner for each piece of state. |
 | | [builds](builds.md) | A quick profile and gate, and the protocol as a crate. |
-| | [gate](gate.md) | Each step's time and CPU, the queues, and what stands in the way of 30 minutes. |
+| | [gate](gate.md) | Each step's time and CPU, the queues, chance failures, and what stands in the way of 30 minutes. |
 | | [the league's tests, and chance](the-leagues-tests-and-chance.md) | Four tests that failed by chance, and how often each of its steps passed. |
 | | [size](size.md) | The core stays at 26,000 lines, since next to none are dead or doubled. |
 | | [specification](specification.md) | The wire, the rules and the argument have a page each, and policy is beside its code. |

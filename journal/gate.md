@@ -18,6 +18,69 @@ All are of a fresh clone, on 32 virtual AMD EPYC cores. All but the third had th
 | `d7e399dc` | 33 | **Failed** in one test of 60 steps: a summary's JSON had grown past 300 bytes. That is mended in the product |
 | `34e85cc2` | 34 | **Passed,** in CI, in the new order |
 | `b53f7945` | 41 | **Failed** in one step, the table, in three races: [what became of them](unreleased.md#how-the-rest-came-in). Other builds and tests ran beside its first 14 minutes, and the machine worked for 73,300 s. The table took 12,000 of them, `smooth` 9,400, the tests' build 7,000 and the tests 4,300 |
+| `b0de102f` | 38 | **Failed** in one world of `.ci/nat`, [by chance](#chance-failures). Other work took about a third of the machine, and the table, `smooth` and the searches were ended by hand |
+
+## The run of `b0de102f`
+
+| phase | from and to, s | CPU, s | at full cores, s | what it waits for |
+|---|--:|--:|--:|---|
+| builds | 0 to 842 | 20,200 | 630 | Cores |
+| races on the real clock, on 20 cores | 844 to 1,700 | 4,600 | 145 | The clock, in six waves |
+| the README's tests, on 12 cores | 844 to 2,186 | 3,900 | 120 | One test program at a time. Three of the lab's take 625 s, on the virtual clock |
+| the virtual clock, in the gaps | from 536 | not ended | | Cores |
+
+The waves took 47, 110, 131, 241, 70 and 257 s: the first race, the sleepers, NAT with the strangers, the browsers, the mix, and the audit with the drawn races.
+
+## Chance failures
+
+Each of the last runs had failed in another place. So the steps on the real clock were read, and then repeated on `b0de102f` and its mends for 45 minutes, several at once on 11 cores, each in its own namespace. The gate gives them 20 and 12. [The league's tests](the-leagues-tests-and-chance.md) have their own page.
+
+### What was mended
+
+| what failed | how often | cause | mend | afterwards |
+|---|---|---|---|---|
+| `offline`: two guests said "6 links direct" for a whole race | Once, in the gate. Of 624 pairs that were made to dial each other at once, 59 had an end that showed no link, while datagrams flowed both ways | The pair has two connections. iroh selects one path for both, which the one in use may lack. `Links::path` took that for no link | **The product** names the oldest path then, on which QUIC sends | 0 of 624. The new test failed 12 of 15 before, and 0 of 135 since |
+| A stranger's test: a second player took a racing guest for frozen | 1 of 3 runs of the step | By its files' times, the seat's lock had no stamp for its first 3 s. Its thread first looked at every file in the folder of locks, and there were about 16,000 | **The product** does that on another thread | The new test holds that look up for ever. It fails before, and passes since |
+| Two tests of `.ci/relays` asked for a link's path as soon as a race was heard | 1 of 9 runs, and both in the overloaded one below. On one starved core, 1,579 of 2,473 ends were heard first | A race's datagrams need only a pair that has answered. The link also needs DTLS and SCTP | The tests wait for the link, and demand the same path | 0 of 12 runs |
+| A relay that throttles was never named | 1 of 4 runs of the step. Alone 0 of 190, but three took 29 to 45 s of the 60 | The test slept 16 ms between beats. Woken late, it sent too little for the relay to drop enough | Beats keep to 60 a second, as a race's do | With each sleep 14 or 24 ms late, 5 of 6 failed before, and 0 of 6 since |
+
+The first two causes were each reproduced by themselves, and neither was seen in the act in the run that failed.
+
+**Wrong guesses.** The two guests' missing link was first taken to be the one between them. No pair of the 624 lacked it at both ends, so more likely each lacked one to a bot. And sleeps that were 4 or 8 ms late did not make the throttled relay's test fail.
+
+### The repeats
+
+| step or test program | runs | failed |
+|---|--:|--:|
+| `skidline-net`, each of ten programs | 6 to 9 | 0 |
+| iroh, WebRTC, watching, `ranked`, `online`, the launcher and C's unit tests, each program | 6 to 8 | 0 |
+| the guide's, each of five | 6 to 12 | 0 |
+| `parties` | 14 | 2 |
+| `commands`, and its ignored tests | 2 and 6 | 0 |
+| C and C#, and their four newest tests alone | 8 and 4 | 0 |
+| packages, ports, rapier, fixtures, heavy loss, `hitch`, and the report with the gate's own tests | 6 each | 0 |
+| Bevy | 4 | 0 |
+| `.ci/relays`, before and after both mends | 9 and 12 | 2 and 0 |
+| `.ci/nat`, and its four newest worlds | 3 and 7 | 1 and 0 |
+| `.ci/strangers`, and its newest test | 3 and 7 | 2 and 0 |
+| `.ci/browsers`, and its two newest tests | 1 and 7 | 0 |
+| the rig, `dropout`, the audit, the drawn races, the mix | 3, 3, 2, 2, 1 | 0 |
+| the 100 drawn races, simulated on their own seeds with other draws of the network | 6 | 0 |
+
+So few runs find only what fails often. Beside those that were mended, these failed, each while two heavy steps shared the 11 cores:
+
+- **`parties`,** twice: a second launch was not kept out, or did not know that it had passed one. Either the look at the lock files or a stall of half a second does that. It was not told which.
+- **Three worlds of `.ci/nat`,** in one run. In two, the relays did not answer for seconds and seats dropped out. In `ice_throttled` three players ended with an error, which was not traced.
+- **A paused spectator.** Its link took until frame 1,201 of 1,500, so the pause outlasted the feed. Alone it passed 28 of 28, and those that were looked at watched from frame 0.
+
+A first try ran everything at once, with 600 to 850 threads waiting for a core. 8 of its 49 runs failed, five of them where a lock let a second launch in. One whole run of the browsers was lost to a program that had been copied without its page.
+
+### What is left
+
+- **A lock lets a launch in if its thread stalls for half a second.** That is by design, and about ten tests need it not to happen.
+- **The search for a hider's address** looks for four patterns of four bytes in 3.6 MB that is mostly ciphertext. So it finds one by chance in about 1 run of 300. Leaving out the race's own datagrams would make that 1 in 900, and the test weaker.
+- **A drawn race has its rivals' outages from its seed.** Number 76 is flagged on 4 of 40 other seeds, for [R8](bugs/R8-steady-seat-put-out.md), and on its own in 0 of 30. A change of the draws deals that anew.
+- **The disk** was no cause here: a write and sync in each second of the gate took 0.5 s at most, during the builds.
 
 ## The run of `d7e399dc`
 
