@@ -2,7 +2,7 @@
 
 **The problem.** The gate took 50 minutes on version 6, and was expected to take over 60 with holders, ICE and parties. Nothing recorded what each step took. The aim is 30 minutes on 32 cores, with no test dropped.
 
-**It takes 33 minutes now, so the aim is missed by three.** The machine works for 56,300 s, which would fill 32 cores for 29 minutes, so a better order can gain little. Each step prints when it began, its seconds and its CPU, and the run ends with its longest path.
+**It takes 34 minutes now, so the aim is missed by four, and no three runs in a row have passed.** The machine works for 56,700 s, which would fill 32 cores for 29.6 minutes, so no order alone leaves any room. Each step prints when it began, its seconds and its CPU, and the run ends with its longest path.
 
 ## Every run
 
@@ -19,6 +19,18 @@ All are of a fresh clone, on 32 virtual AMD EPYC cores. All but the third had th
 | `34e85cc2` | 34 | **Passed,** in CI, in the new order |
 | `b53f7945` | 41 | **Failed** in one step, the table, in three races: [what became of them](unreleased.md#how-the-rest-came-in). Other builds and tests ran beside its first 14 minutes, and the machine worked for 73,300 s. The table took 12,000 of them, `smooth` 9,400, the tests' build 7,000 and the tests 4,300 |
 | `b0de102f` | 38 | **Failed** in one world of `.ci/nat`, [by chance](#chance-failures). Other work took about a third of the machine, and the table, `smooth` and the searches were ended by hand |
+| `ffa41f8d` | 34 | **Passed,** all 61 steps, with the machine to itself |
+
+## The run of `ffa41f8d`
+
+| phase | from and to, s | CPU, s | at full cores, s | what it waits for |
+|---|--:|--:|--:|---|
+| builds | 0 to 758 | 19,100 | 600 | Cores |
+| races on the real clock, on 20 cores | 758 to 1,524 | 4,300 | 135 | The clock, in six waves |
+| the README's tests, on 12 cores | 758 to 1,887 | 3,800 | 120 | One test program at a time |
+| the virtual clock, in the gaps | 480 to 2,047 | 26,600 | 830 | Cores |
+
+Another 3,000 s are of processes that end with their namespace, and of the system. The cores were idle for 8,800 s. The table (11,800 s of CPU) and `smooth` (9,000) were last, and ended within 5 s of each other. Then come the tests' build (5,500), the release build (2,700) and the ports (2,700).
 
 ## The run of `b0de102f`
 
@@ -177,9 +189,9 @@ Those are of the old order. The new one has not been measured change by change:
 
 ## What stands in the way of 30 minutes
 
-CPU. None of these has been tried.
+CPU: 30 minutes of 32 cores are 57,600 s, and the run needs 56,700. None of these has been tried. The first would gain most, and was left because it makes [chance failures](#chance-failures) likelier.
 
 1. Let the virtual clock have the idle time of the 20 cores too, which is some thousands of seconds. Most tests on the real clock have passed beside a load of 200 at the lowest priority, but two failed once each.
 2. Optimise less in the tests' build: only the crates that a race runs through need it.
 3. Build `smooth` as the table is built. A profile-guided build would save a quarter, but needs a matching `llvm-profdata`.
-4. The README's tests would end at about 1,900 s, so they are the next longest path. They stop at the first program that fails, since they must run as written.
+4. The README's tests end at 1,887 s, so they are the next longest path. They stop at the first program that fails, since they must run as written.
