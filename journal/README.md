@@ -108,7 +108,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | [promises-of-the-league](promises-of-the-league.md), [promises-of-the-league-on-version-7](promises-of-the-league-on-version-7.md) | The same for the league, its upgrade and its stack, and then with leases, restores and the archive. |
 | [promises-on-0366dbbc](promises-on-0366dbbc.md) | A small part of that check for version 7, with leases and the archive, and what is left of it. |
 | [promises-on-version-7](promises-on-version-7.md) | That check for races, parties, tabs, guests and bots, with hung games and half pace, and again on the final code. |
-| [full-size](full-size.md) | Real clients at 249 and 543 races, through five faults. At the second the league fell behind, and the run's failover failed. |
+| [full-size](full-size.md) | Real clients at up to 572 races, with the league at 2,500 results a second, through five faults. Nothing was lost, and a failover costs 45 s. An earlier run with six copies failed. |
 | [where-the-time-goes](where-the-time-goes.md) | Real clients on 139 machines: each phase beside its limit, and what breaks first. |
 | [separate-machines](separate-machines.md), [ggrs](ggrs.md), [baseline](baseline.md) | Comparisons. |
 | [figures-of-version-7](figures-of-version-7.md), [final-figures](final-figures.md) | The figures on fresh seeds, beside their goals and earlier versions: of version 7, and of version 5. |
