@@ -84,7 +84,7 @@ Three machines and eight karts, over iroh on loopback, for 20 s. One race each, 
 ### Through each interface
 
 By [`data/grid/time.sh`](data/grid/time.sh), in microseconds of the calling thread's CPU. **These are test builds on a busy machine,** so compare within a row, and not between languages:
-C and C# had the library at `opt-level` 2, and Rust and Bevy at 1, which makes a signature 40 times slower. The script's `build` makes release builds, and has not been run.
+C and C# had the library at `opt-level` 2, and Rust and Bevy at 1, which makes a signature 40 times slower. [Release builds](figures-of-version-7.md#each-interface) were timed later.
 
 One seat races 60 frames in a party. The small game has 64 bytes of state and 7 bots, and the large one 1 MiB and 47. Each cell is the middle of five processes, without bots and then with them.
 
