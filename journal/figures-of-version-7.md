@@ -101,7 +101,12 @@ The first version still has less lag everywhere.
 | | 7 | 2.60, 2.72, 2.44 | 0.14, 0, 0 | 0.41, 0.14, 0.07 | 7.0, 6.4, 6.4 | none | none |
 | 150 | 6 | 2.69, 2.68, 2.70 | 14, 37, 26 | 22, 47, 36 | 7.0, 11.4, 10.3 | 43, 66, 69 | 125, 136, 130 |
 | | 7 | 1.92, 2.05, 1.74 | 0.61, 0.34, 0.41 | 1.07, 0.81, 0.81 | 8.4, 7.8, 8.0 | none | none |
+| 100 | `b0de102f` | 2.45, 2.49, 2.43 | 0, 0, 0 | 0.20, 0.07, 0.07 | 6.8, 6.4, 6.4 | none | none |
+| | 7 | 2.60, 2.48, 2.62 | 0.07, 0, 0 | 0.14, 0.07, 0.25 | 6.4 | none | none |
+| 150 | `b0de102f` | 2.00, 1.92, 1.70 | 0.27, 0.34, 0.34 | 0.81, 0.68, 0.88 | 7.9, 7.6, 7.9 | none | none |
+| | 7 | 2.02, 1.93, 2.00 | 0.47, 0.34, 0.34 | 1.21, 0.81, 0.68 | 7.7, 7.6, 7.5 | none | none |
 
+Version 7 is `851fa712` here. Its median CPU is about 4 to 6% over that of `b0de102f`, which is less than it differs from itself between the pairs above.
 At 12 races the worst seat uploads 538 kbit/s in the first version, 324 in version 6 and 307 in 7. The cores waited for their host for 48, 99 and 35 s in version 6's runs, and 265, 26 and 2 s in those of 7 beside it.
 `893797c` itself does not hold the 200 races that [density.md](density.md) gives for later builds of the first protocol.
 
@@ -138,7 +143,7 @@ No seat stalled over 0.13%, but on `world+thin` over iroh: 0.47, 0.80 and 0.27%.
 A player over ICE takes about 2.9 times the model peer of the table above, against a goal of 2.
 
 - **Iroh uploads 55 to 190 kbit/s more than at [`0b0f2b37`](transports.md#on-an-idle-machine),** and its relay sends 2.81 Mbit/s for each relayed player, for 2.2. The changelog gives 60 to 120 for the mend of QUIC's panic. The rest was not traced.
-- On `jitter`, seats over ICE warned that there was no path to a rival in three of the six races in the table. Those had no TURN server, and no seat of them stalled. When in the race they warned was not kept.
+- On `jitter`, seats over ICE warned that there was no path to a rival in three of the six races in the table. Those had no TURN server, and no seat of them stalled. One race of `world+thin` had such warnings too. When in the race they warned was not kept.
 
 ## A league on one machine
 
