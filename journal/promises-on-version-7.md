@@ -3,7 +3,7 @@
 On 2027-01-10, by a tester who wrote none of the code but the one mend below. The verdicts are model-labelled. [The league has its own page](promises-of-the-league-on-version-7.md).
 [`data/promises/run`](data/promises/run) runs each part, by its name, seed and count. No run was repeated, and `ONLY` chose the cases where a part's name is no group of the rig's.
 
-**On the final code, 663 races and 14 parties showed no wrong or second result, no undone frame, no panic and no lost paper.**
+**On the final code, 663 races and 14 parties showed no wrong or second result, no undone frame, no panic and no lost paper.** The simulator's searches did find a wrong result there, with other settings than these races had: [W1501](bugs/README.md).
 
 **The known issues lack one thing that this found.** A race in which every seat hides behind TURN does badly on a crowded machine that runs the relays too. Of 15 such races among 10 to 12, two were called off at the start, and in two a return took 7.4 and 14.9 s.
 See [the flags](#the-flags).
