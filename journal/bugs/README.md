@@ -75,6 +75,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W1001. On a busy machine a hung game keeps its seat](W1001-a-hang-is-timed-in-ticks.md) | fixed | None |
 | [W1087. In a repair, the screen went back by seconds](W1087-a-repair-rewinds-the-screen.md) | fixed | One more copy of the state, from such a load on |
 | [W1092. A duel ran on for over 5 s with no certificate, once its rival had quit](W1092-a-duel-runs-on-once-its-rival-has-quit.md) | open | None |
+| [W1501. A removal is dated by a snapshot, and `replay` rejects the result](W1501-a-removal-dated-by-a-snapshot.md) | open | None |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
 
