@@ -6,9 +6,9 @@ Real processes ran three times, on one of those seeds each, and a cell has the r
 The tables of [figures.md](../docs/figures.md) and [versus.md](../docs/versus.md) are of `b0de102f`. The last core is `851fa712`, which has three more mends. It gave the same figures in every digit for the population and
 for the eleven rows of `smooth` that ran on both: `crash`, both `two-crashes`, `dropout`, `home`, `hitch`, and by `sim` `metro`, `world`, `jitter`, `edge` and `wifi`. Version 6 is `054b4d11`, and the first version `893797c`.
 
-**Most goals are missed.** Version 7 is still ahead of version 6 in nearly all: a sixth less upload across the world, 2.3 frames less lag on `jitter`, and no collapse at 150 races.
+**Most goals are missed.** Beside version 6, the population stalls a quarter less, a far race has less lag and upload, and 150 races don't collapse. Some scenarios stall more.
 
-**Not measured:** the other 18 rows of `smooth`, twelve seats and a chosen delay on version 6; the transports on earlier versions, which lack the benchmark; the league on PostgreSQL, which [full-size.md](full-size.md) has; Godot; a party's upload; and the cliffs that have no file in `scenarios/more`.
+**Not measured:** on version 6, a chosen delay and the five rows of `smooth` that it lacks; the transports on earlier versions, which lack the benchmark; the league on PostgreSQL, which [full-size.md](full-size.md) has; Godot; a party's upload; and the cliffs that have no file in `scenarios/more`.
 
 ## The population
 
@@ -41,8 +41,24 @@ The third seed that figures.md speaks of is 9300611, in [frontier.md](frontier.m
 | `crash` | 0.14 / 0.17, 0.14 / 0.17 | 6.71, 6.20 | 326, 315 | 763 / 815, 773 / 833 |
 | `dropout` | 0.57 / 0.71, 0.67 / 0.84 | 12.67, 11.81 | 503, 439 | 954 / 1,334, 1,028 / 1,329 |
 | `hitch` | 0.28 / 0.36, 0.24 / 0.32 | 6.83, 6.36 | 337, 331 | 339 / 374, 367 / 405 |
+| `metro`, one thread | 0.03 / 0.08, 0.03 / 0.08 | 6.98, 6.99 | 310, 299 | |
+| `jitter`, one thread | 0.33 / 0.60, 0.08 / 0.25 | 13.40, 10.97 | 626, 565 | |
+| `world`, one thread | 0.11 / 0.20, 0.11 / 0.22 | 11.71, 10.65 | 492, 418 | |
+| `edge`, one thread | 0.17 / 0.58, 0.34 / 0.72 | 15.51, 15.61 | 473, 367 | |
+| drawn | 0.04 / 0.17, 0.08 / 0.29 | 7.72, 6.88 | 480, 487 | |
+| drawn, wireless | 0.46 / 3.61, 0.46 / 3.35 | 8.45, 7.61 | 557, 507 | |
+| `beyond` | 0.11 / 0.24, 0.11 / 0.20 | 18.68, 18.58 | 478, 363 | |
+| `poor-wifi` | 1.75 / 3.49, 1.37 / 2.51 | 8.04, 7.44 | 389, 356 | |
+| `poor-wifi-world` | 1.82 / 3.65, 1.65 / 3.04 | 14.11, 13.36 | 510, 398 | |
+| `blips-world` | 0.90 / 1.18, 1.12 / 1.33 | 12.73, 11.85 | 512, 417 | |
+| `loner` | 0.06 / 0.08, 0.11 / 0.36 | 9.28, 8.27 | 409, 376 | |
+| `lag-switch` | 1.04 / 1.18, 0.51 / 0.74 | 7.44, 6.65 | 341, 362 | |
+| `thin-uplink` | 0.06 / 0.14, 0.08 / 0.17 | 12.33, 11.37 | 482, 408 | |
+| twelve on `metro`, 30 races | 0.03 / 0.06, 0.03 / 0.08 | 6.37, 6.06 | 510, 491 | |
+| twelve on `world`, 30 races | 0.06 / 0.14, 0.08 / 0.17 | 12.08, 11.13 | 708, 640 | |
 
-**Worse than version 6:** the stall on `edge` and `dropout`, and the time that a rejoin takes on `home`. How many rejoins each needed there was not kept, so the two may not be of the same events.
+**Version 7 has about a frame less lag on most far networks, and on several it pays with stall.** That is worse than version 6 on `edge`, `dropout`, drawn networks, `blips-world` and `loner`, whose freeze at p99 went from 50 ms to 233.
+So is the bystanders' median stall on `poor-wifi`, from 0.14 to 0.21%, and on `poor-wifi-world`, from 0.45 to 0.63%. So is the time that a rejoin takes on `home`. How many rejoins each needed there was not kept, so the two may not be of the same events.
 On this seed `smooth` misses one limit, which is set for seed 1: the lag of `two-crashes-world` is 14.11, over 14.1.
 
 ## The cliffs
