@@ -2,7 +2,9 @@
 
 On 2027-01-10, by a tester who wrote none of the league. [The promises](../docs/promises.md) are those whose source is the league's pages.
 
-**No run showed a lost paper, a race counted twice or a wrong rating.** Each flag is traced below, one of them only to a likely cause.
+**No run showed a lost paper, a race counted twice or a wrong rating.** That is 31 runs of a new trial, of which two could not be judged to their end, and 15 of older ones. Each flag is traced below: A only to a likely cause, and G by a sample and a count.
+
+One sentence of the manual is too strong. It says that `league load` does all that `join` does, but that hands in no call for a race that is `unknown` (flag G).
 
 ## What was missing
 
@@ -65,7 +67,41 @@ Four earlier runs were flagged by the trial's own mistakes. Its notary signed tw
 | `ordeals`: six real players, and a restore | 22 races counted once, in 12 faults | 25, in 13 |
 | `ordeals`: the tables of `054b4d11`, with 110,011 races | Whole after 27 kills | Whole after 23 |
 
+## On the final code, ffa41f8d
+
+Fresh seeds, two or three runs at a time on three cores, and on six for the first two minutes. The races and receipts are the notary's. Each crowd had 5,200 to 6,700 more races, and then 700 to 1,500 after the archive.
+
+| seed | database | seconds | options | faults | restores | races | real races | receipts | archived | outcome |
+|--:|---|--:|---|--:|--:|--:|--:|--:|--:|---|
+| 701 | PostgreSQL | 200 | `--outage 30` | 27 | 0 | 1,742 | 10 | 6,598 | 1,406 | Held |
+| 702 | PostgreSQL | 140 | `--old --outage 30 --restores` | 10 | 2 | 1,528 | 8 | 7,216 | 1,039 | Held |
+| 703 | SQLite | 120 | `--old --restores` | 9 | 3 | 2,144 | 6 | 12,455 | 1,378 | Held |
+| 704 | PostgreSQL | 200 | `--restores` | 8 | 2 | 688 | 0 | 2,556 | 0 | Not judged: F |
+| 705 | SQLite | 120 | `--crowd 30` | 21 | 0 | 1,384 | 3 | 5,761 | 7,512 | Held |
+| 706 | PostgreSQL | 200 | `--outage 30 --restores` | 8 | 2 | 713 | 6 | 4,468 | 481 | Held, and see F |
+| 707 | PostgreSQL | 140 | `--old` | 9 | 0 | 1,590 | 10 | 6,205 | 1,224 | Held |
+| 708 | PostgreSQL | 180 | `--crowd 30` | 22 | 0 | 767 | 7 | 2,926 | 5,714 | Held |
+| 712 | SQLite | 100 | `--restores --outage 30` | 12 | 4 | 1,494 | 5 | 12,523 | 1,108 | Held |
+| 714 | PostgreSQL | 150 | `--outage 5 --crowd 20` | 21 | 0 | 1,061 | 4 | 4,037 | 6,581 | Flag G |
+| 718 | PostgreSQL | 130 | `--restores` | 15 | 3 | 1,267 | 7 | 8,055 | 808 | Held |
+
+The three upgrades were of 524 to 532 races. Each took 8 to 10 starts, and changed no player and no race's state.
+
+| flag | cause |
+|---|---|
+| F | The trial's fault, and **not mended**. After a restore its clients ask the stopped copies again and again, which fills the one loop that also carries the lines to PostgreSQL. A copy then gets no answer in 3 s, and does not start. PostgreSQL itself answered in 0.05 s. Seed 704 was stopped after eight minutes of that, with nothing flagged until then, and 706 came out of it after 215 s. Seed 718 was added for that reason, and is shorter. The lines need a process of their own |
+| G | The crowd's audit had 452 faults, and the trial kept only the last two. Both are results refused as `unknown`, of races called in the 2.6 s before all three copies lost their disks with the database frozen. That time has about 420 of the crowd's seats. Such races come back only with their calls, which the crowd does not hand in. The notary's came back |
+
+| older trial | SQLite | PostgreSQL |
+|---|---|---|
+| `riders`, 45 s, seeds 709 and 710 | 629 rosters and 5,269 receipts held | 347 and 2,824 held |
+| `torture`, 45 s, seeds 716 and 717 | 514 and 3,038 held | 461 and 2,810 held |
+| `ordeals`: six real players, and a restore | 24 races counted once, in 12 faults | 24, in 13 |
+| `ordeals`: the tables of `054b4d11`, with 110,011 races | Whole after 21 kills | Not run |
+
 ## Verdicts
+
+These are the same for both checks.
 
 | promises | verdict |
 |---|---|
@@ -81,7 +117,7 @@ Four earlier runs were flagged by the trial's own mistakes. Its notary signed tw
 
 ## Stored data
 
-`fixtures/protocol-7/make.sh` with today's program writes `strike`, `unsigned`, `void` and `abandoned` byte for byte. `removed` and `twelve` are other races in the same form, since the policy has changed, and `divergent` is of real processes. `protocol-6` has only `wire.txt`.
+`fixtures/protocol-7/make.sh` with the program of b0de102f writes `strike`, `unsigned`, `void` and `abandoned` byte for byte. `removed` and `twelve` are other races in the same form, since the policy has changed, and `divergent` is of real processes. `protocol-6` has only `wire.txt`.
 No league of version 7 is saved. Its tables are the newest, so it would test no upgrade. Each `saved-by-*` was made by the released programs, once the next version had begun.
 
 ## The changes to tests
