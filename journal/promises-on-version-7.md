@@ -115,4 +115,4 @@ One more race was lost to the rig itself, which walked into a folder as a peer r
 | 41a0d5b7, the audit's `is_a_forfeit` | It accepts one more record: the time-out, from the frame after the last, of a finisher whose last inputs were dropped. That is just what rule 8 gained. `the_heard_are_kept` still demands 10 s of silence for it. As before, the audit never demands that such a seat is removed |
 | 41a0d5b7, the table's `KeepsNone` | **Looser:** it spares a seat that drove over the line and was put out afterwards. The rules let that one keep its place, so the old demand was wrong |
 
-The rig's judge now lets a game that the rig has hung for over 11 s end `left`, as [the formats](../docs/formats.md#faults) say. No earlier case hangs a game.
+The rig's judge now lets a game that the rig has hung for over 11 s end `left`, as [the formats](../docs/formats.md#faults) say. No earlier case hangs a game. A second reader agreed: version 6 documents the same ending.

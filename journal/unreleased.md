@@ -4,6 +4,7 @@ None has passed the gate. A merge brings nothing, so use `git cherry-pick`.
 
 | what | commits | gain | what it needs first |
 |---|---|---|---|
+| **The mend of [W1501](bugs/W1501-a-removal-dated-by-a-snapshot.md), a wrong result. Take it first** | `dfb11b69` | A dead seat's removal has its true date | A second reading, and the gate. The known issues also lack [what the last searches found](searches-on-version-7.md#what-the-known-issues-lack) |
 | [Juries](juries.md), [promises](promises-of-jurors.md), no needless strike, and a shorter cushion after a short wait | `7f4540d0`, `68597ecd`, `b99c46e5`, `58612068` | A freeze from 550 to 217 ms, and a frame less lag on `jitter` | A released test still wants two rivals where one was enough. With the cushion's change only one row of `smooth` has run, and the twenty-seed table never has. Nor has it run beside half pace or thin lines. The choice of the jury changes the protocol, and the rest does not |
 | A mend of [D1086](bugs/D1086-a-crash-leaves-no-rulings.md) | `4f9958f8` | A player who crashed can run its replay alone | Its tests have never run. It writes to the disk in mid-race, so it also needs the tests on the real clock, and those with bad disks |
 

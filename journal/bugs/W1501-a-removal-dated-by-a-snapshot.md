@@ -49,4 +49,5 @@ let last = facts.simulation.finish().and(facts.history().at(facts.simulation.set
 With that line the 48 races of the first three rows, of which 25 had failed, kept every promise.
 
 ## Tests
-None yet.
+None in the tree. `dfb11b69`, in the history, has that mend with a test of the node and the row `both-go-back-from-the-finish`, which fails on 7 of 20 seeds without it and on none with it.
+The core's unit tests and the table's first seeds pass on it. The whole table, `smooth`, the searches and the gate have not run, and nobody else has read it.
