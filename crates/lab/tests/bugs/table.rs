@@ -66,6 +66,7 @@ pub const ROWS: &[Row] = &[
     row("X8", "a-liar-says-that-it-hears-everyone", &[NobodyRemoved, ResultFor(&[1, 7])]).slow(5),
     row("X8", "two-liars-accuse-both-sides-of-a-split", &[NobodyRemoved]).slow(5),
     row("W421", "a-death-just-before-the-line", &[Removes(3), Last(3)]).slow(1),
+    row("W1501", "both-go-back-from-the-finish", &[Removes(2), Replays(0), Replays(1)]),
     row("W315", "paced-backlog-hides-a-standstill", &[Keeps(&[0])]),
     row("W316", "a-strike-that-never-comes", &[NotFlagged("gave up on a race"), OverWithin(220)])
         .unchecked()

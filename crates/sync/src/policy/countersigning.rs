@@ -4,6 +4,7 @@ use super::{Facts, giving_up, player};
 use crate::base::time::FRAME;
 use crate::finish::absentees::Absentees;
 use crate::protocol::checkpoint::{Checkpoint, Countersign};
+use crate::protocol::roll::Roll;
 use crate::{PerSeat, Seats};
 
 /// The newest certificate, if this seat's player is there and may have had no hand in its frame.
@@ -32,7 +33,7 @@ pub fn unreached(facts: &Facts) -> Option<Seats> {
 
 /// `None` until its game has come to the last frame.
 pub fn absentees<'a>(facts: &Facts<'a>) -> Option<Absentees<'a>> {
-    let last = facts.simulation.finish().and(facts.history().at(facts.simulation.settled()))?;
+    let last = last_roll(facts)?;
     let absent = Seats::ALL.filter(|seat| last.forfeits_from(seat).is_some());
     Some(Absentees {
         last,
@@ -49,8 +50,8 @@ pub fn absentees<'a>(facts: &Facts<'a>) -> Option<Absentees<'a>> {
 /// The members that raced to the last frame, but whose windows had closed before its game came to that. The race has
 /// stood still for so long, and has no frame left in which the roll could time them out.
 pub fn overstayed(facts: &Facts) -> Seats {
-    let last = facts.history().at(facts.simulation.settled());
-    let Some((last, since)) = last.zip(facts.finish.over_since()) else { return Seats::NONE };
+    let over = last_roll(facts).zip(facts.finish.over_since());
+    let Some((last, since)) = over else { return Seats::NONE };
     let over_for = (facts.now - since).div_duration_f32(FRAME) as i32;
     let missed_for = |seat| facts.attendance.witness().surely_missed_for(seat) - over_for;
     // One that voted on that frame before it went had seen the race out.
@@ -60,4 +61,9 @@ pub fn overstayed(facts: &Facts) -> Seats {
             && last.forfeits_from(seat).is_none_or(|at| at > last.frame())
             && !giving_up::is_excused(facts, seat)
     })
+}
+
+/// The roll of the last frame, while its game is there. A load takes that back before `over_since` shows it.
+fn last_roll<'a>(facts: &Facts<'a>) -> Option<&'a Roll> {
+    facts.simulation.finish().and(facts.history().at(facts.simulation.settled()))
 }

@@ -323,3 +323,21 @@ fn a_player_who_leaves_once_the_last_frame_is_decided_need_not_have_seen_it() {
     };
     assert_eq!([FINISH - 4, FINISH + 4].map(signs), [false, true]);
 }
+
+#[test]
+fn a_peer_that_has_just_gone_back_from_the_finish_takes_no_snapshot_for_the_last_frame() {
+    let mut rig = Rig::racing(10);
+    rig.agree_at(120);
+    let snapshot = rig.node.checkpoints.snapshots().at(Frame(120)).unwrap().clone();
+    let (hash, signers) = (snapshot.checkpoint.state, seats("012345"));
+    let certified = crate::Certified { frame: Frame(120), hash, signers };
+    rig.race_to(FINISH).listen(2 * MISSED, "123456").node.conclude();
+    let overstayed = |rig: &Rig| policy::countersigning::overstayed(&rig.node.facts());
+    assert_eq!(overstayed(&rig), seats("7"));
+
+    let why = crate::LoadReason::Repair;
+    rig.node.simulation.handle_load(crate::feed::Load { snapshot, certified, why });
+    assert_eq!(rig.exchange().node.simulation.settled(), Frame(120));
+    assert_eq!(overstayed(&rig), Seats::NONE);
+    assert_eq!(rig.proposal(), None);
+}
